@@ -123,6 +123,11 @@ public final class StagedKeyspace implements Keyspace {
     confirmedKeys.add(key);
   }
 
+  @Override
+  public void checkSlotAccess(Key key) {
+    parent.checkSlotAccess(key);
+  }
+
   /** Returns the parent's token, which ignores staged changes. */
   @Override
   public Version getChangeToken(Key key) {

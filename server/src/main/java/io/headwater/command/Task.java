@@ -1,6 +1,7 @@
 package io.headwater.command;
 
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.record.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,11 @@ public interface Task {
     StagedKeyspace staged = new StagedKeyspace(keyspace);
     reply.clear();
     try {
+      if (containsScript() && !getKeys().isEmpty()) {
+        keyspace.checkSlotAccess(getKeys().getFirst());
+      }
       runTask(staged, reply);
-    } catch (CommandException error) {
+    } catch (CommandException | QuarantinedKeyException error) {
       staged.discardChanges();
       reply.setError(error.getMessage());
     } catch (RuntimeException abandonment) {

@@ -33,7 +33,9 @@ public enum Failure {
   /** The source answered a forwarded write, but the sink did not apply it in time. */
   UNREPLICATED,
   /** The source has restarted or resumed, and waits for its sinks' answers until a timeout. */
-  AWAITING_SINKS;
+  AWAITING_SINKS,
+  /** A key is quarantined, because its record may precede what this site has served. */
+  DIVERGED;
 
   /** Returns whether the operation may have taken effect, or still may. */
   public boolean isOutcomeUnknown() {

@@ -19,6 +19,12 @@ public interface Keyspace {
     return getRecord(key) != null;
   }
 
+  /**
+   * Throws {@link QuarantinedKeyException} if the slot of {@code key} has a quarantined key. The
+   * methods that read one key throw it for that key alone.
+   */
+  default void checkSlotAccess(Key key) {}
+
   /** Returns the argument for a later {@link #hasChangedSince}. */
   Version getChangeToken(Key key);
 

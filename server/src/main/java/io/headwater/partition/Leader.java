@@ -56,7 +56,6 @@ public final class Leader implements KeyStates {
 
   private long entryBytes;
   private long restoredCopyId;
-  public @Nullable StagedChangePublisher publisher;
 
   Leader(Replica replica, long term) {
     this.replica = replica;

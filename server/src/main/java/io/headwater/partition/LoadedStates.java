@@ -47,7 +47,7 @@ final class LoadedStates {
   void loadKeys(KeyReads reads, Predicate<Key> excluded) {
     loadStates(selectUnknownKeys(reads.recordKeys(), excluded));
     if (!reads.metadataKeys().isEmpty()) {
-      loadMetadata(selectUnknownKeys(reads.metadataKeys(), excluded));
+      loadMetadata(selectUnknownKeys(reads.metadataKeys(), excluded.or(metadata::containsKey)));
     }
   }
 

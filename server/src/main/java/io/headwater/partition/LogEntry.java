@@ -29,12 +29,9 @@ record LogEntry(
     byte[] changes,
     List<Optional<KeyMetadata>> replacedMetadata,
     long restoredCopyId) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
-  /**
-   * Version 3 only adds flags and an optional component, so every entry of version 2 is one of
-   * version 3.
-   */
+  /** Later versions only add flags, tables and optional components. */
   private static final int OLDEST_READ_VERSION = 2;
 
   /**

@@ -4,7 +4,9 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param queueStart where the real-time queue begins; it ends at {@code position}
  * @param confirmedPosition at the source, the position through which every sink is complete
  * @param purgedThrough the highest version of a tombstone that this site has removed
- * @param publishingGroups at a sink, the leaves whose {@link StagedChange}s are visible to reads
- *     although they are still being moved to the records
  */
 public record PartitionState(
     Role role,
@@ -26,8 +26,15 @@ public record PartitionState(
     long queueEndOffset,
     Version confirmedPosition,
     Version purgedThrough,
-    long publishingGroups) {
-  /** Shares a byte with the ordinal of the role. */
+    UndoState undo,
+    DivergenceState divergence) {
+  /** The flags share a byte with the ordinal of the role. Each announces a trailing component. */
+  private static final int ROLE_MASK = 0x1f;
+
+  private static final int DIVERGENCE_FLAG = 0x20;
+  private static final int UNDO_FLAG = 0x40;
+
+  /** Only releases 0.2.0 and 0.3.0 write it. See {@link UndoState#convertPublication}. */
   private static final int PUBLISHING_FLAG = 0x80;
 
   private static final List<Role> ROLES = List.of(Role.values());
@@ -40,35 +47,50 @@ public record PartitionState(
           0,
           Version.ZERO,
           Version.ZERO,
-          0);
+          UndoState.EMPTY,
+          DivergenceState.EMPTY);
 
   static PartitionState readFrom(ByteReader reader) {
     int flags = reader.readByte();
-    if ((flags & ~PUBLISHING_FLAG) >= ROLES.size()) {
+    if ((flags & ROLE_MASK) >= ROLES.size()) {
       throw new MalformedDataException("partition state has unknown flags=" + flags);
     }
-    Role role = ROLES.get(flags & ~PUBLISHING_FLAG);
     Version position = Version.readFrom(reader);
     long epoch = position.epoch();
     return new PartitionState(
-        role,
+        ROLES.get(flags & ROLE_MASK),
         position,
         new QueueCursor(Version.readRelative(reader, epoch), reader.readVarint()),
         reader.readVarint(),
         Version.readRelative(reader, epoch),
         Version.readRelative(reader, epoch),
-        (flags & PUBLISHING_FLAG) != 0 ? reader.readLong() : 0);
+        readUndoState(reader, flags),
+        (flags & DIVERGENCE_FLAG) != 0 ? DivergenceState.readFrom(reader) : DivergenceState.EMPTY);
+  }
+
+  private static UndoState readUndoState(ByteReader reader, int flags) {
+    if ((flags & PUBLISHING_FLAG) != 0) {
+      return UndoState.convertPublication(LeafRange.readFrom(reader));
+    }
+    return (flags & UNDO_FLAG) != 0 ? UndoState.readFrom(reader) : UndoState.EMPTY;
   }
 
   void writeTo(ByteWriter writer) {
-    position.writeTo(
-        writer.writeByte(ROLES.indexOf(role) | (publishingGroups != 0 ? PUBLISHING_FLAG : 0)));
+    boolean hasUndo = undo.groups() != SlotGroups.NONE;
+    boolean hasDivergence =
+        (divergence.groups() | divergence.getQuarantineGroups()) != SlotGroups.NONE;
+    writer.writeByte(
+        ROLES.indexOf(role) | (hasUndo ? UNDO_FLAG : 0) | (hasDivergence ? DIVERGENCE_FLAG : 0));
+    position.writeTo(writer);
     queueStart.position().writeRelative(writer, position.epoch());
     writer.writeVarint(queueStart.byteOffset()).writeVarint(queueEndOffset);
     confirmedPosition.writeRelative(writer, position.epoch());
     purgedThrough.writeRelative(writer, position.epoch());
-    if (publishingGroups != 0) {
-      writer.writeLong(publishingGroups);
+    if (hasUndo) {
+      undo.writeTo(writer);
+    }
+    if (hasDivergence) {
+      divergence.writeTo(writer);
     }
   }
 
@@ -80,28 +102,39 @@ public record PartitionState(
     return queueEndOffset - queueStart.byteOffset();
   }
 
+  /** Returns the {@link SlotGroups} whose records may differ from the {@link PublishedView}. */
+  public long getUnpublishedGroups() {
+    return undo.groups();
+  }
+
+  public boolean isRollingBack() {
+    return undo.rollbackGroups() != SlotGroups.NONE;
+  }
+
+  /** Returns whether the {@link RepairFinisher} has neither a rollback nor a listing to do. */
+  public boolean isSettled() {
+    return (undo.rollbackGroups() | divergence.listingGroups()) == SlotGroups.NONE;
+  }
+
+  /** Returns the number of quarantined keys, which is complete if {@link #isSettled}. */
+  public long getQuarantinedKeyCount() {
+    return divergence.quarantinedKeyCounts().computeSum();
+  }
+
+  /** Returns false if {@code key}, whose record or tombstone has {@code stored}, is published. */
+  boolean mayHaveUndoRow(Key key, @Nullable KeyMetadata stored) {
+    return SlotGroups.containsKey(undo.groups(), key)
+        && !undo.firstVersion().isAfter(stored == null ? purgedThrough : stored.version());
+  }
+
   /** Returns this state in {@code newRole} at {@code newPosition}, with an empty queue. */
   public PartitionState withRole(Role newRole, Version newPosition) {
-    return new PartitionState(
-        newRole,
-        newPosition,
-        new QueueCursor(newPosition, queueEndOffset),
-        queueEndOffset,
-        confirmedPosition,
-        purgedThrough,
-        publishingGroups);
+    return withQueue(newRole, newPosition, new QueueCursor(newPosition, queueEndOffset));
   }
 
   /** Returns the state of a former source. It keeps its queue, which delimits its transactions. */
   public PartitionState beginRejoining() {
-    return new PartitionState(
-        Role.REJOINING,
-        position,
-        queueStart,
-        queueEndOffset,
-        confirmedPosition,
-        purgedThrough,
-        publishingGroups);
+    return withQueue(Role.REJOINING, position, queueStart);
   }
 
   public PartitionState withPosition(Version newPosition) {
@@ -116,21 +149,8 @@ public record PartitionState(
         queueEndOffset,
         newConfirmedPosition,
         purgedThrough,
-        publishingGroups);
-  }
-
-  public PartitionState withPublishingGroups(long groups) {
-    return new PartitionState(
-        role, position, queueStart, queueEndOffset, confirmedPosition, purgedThrough, groups);
-  }
-
-  /**
-   * Returns whether a read of {@code keys}, or a scan if there are none, must see staged changes.
-   */
-  boolean isPublishing(List<Key> keys) {
-    return publishingGroups != 0
-        && (keys.isEmpty()
-            || keys.stream().anyMatch(key -> (publishingGroups >>> key.getSlotGroup() & 1) != 0));
+        undo,
+        divergence);
   }
 
   PartitionState withQueueEnd(Version newPosition, long newQueueEndOffset) {
@@ -141,7 +161,8 @@ public record PartitionState(
         newQueueEndOffset,
         confirmedPosition,
         purgedThrough,
-        publishingGroups);
+        undo,
+        divergence);
   }
 
   PartitionState withPurgedThrough(Version version) {
@@ -152,6 +173,43 @@ public record PartitionState(
         queueEndOffset,
         confirmedPosition,
         Version.max(purgedThrough, version),
-        publishingGroups);
+        undo,
+        divergence);
+  }
+
+  PartitionState withUndo(UndoState newUndo) {
+    return new PartitionState(
+        role,
+        position,
+        queueStart,
+        queueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        newUndo,
+        divergence);
+  }
+
+  PartitionState withDivergence(DivergenceState newDivergence) {
+    return new PartitionState(
+        role,
+        position,
+        queueStart,
+        queueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        undo,
+        newDivergence);
+  }
+
+  private PartitionState withQueue(Role newRole, Version newPosition, QueueCursor newQueueStart) {
+    return new PartitionState(
+        newRole,
+        newPosition,
+        newQueueStart,
+        queueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        undo,
+        divergence);
   }
 }

@@ -1,6 +1,7 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -26,6 +27,7 @@ final class ReadKeyspace implements Keyspace {
   private final Map<Key, KeyState> committedStates;
   private final LongSupplier keyCounter;
   private final PartitionState state;
+  private final boolean snapshot;
   private final long timeMillis;
   private final boolean timeSliced;
   private @Nullable Key lastKey;
@@ -37,7 +39,8 @@ final class ReadKeyspace implements Keyspace {
   /**
    * If {@code cachedRecord} is not null, it is {@link PartitionStore#findCachedRecord} of the only
    * key that the operation reads. {@code committedStates} has the states that {@code view} may not
-   * hold yet.
+   * hold yet. Only if {@code view} is a {@code snapshot} with {@code state} are quarantined keys
+   * refused.
    */
   ReadKeyspace(
       PartitionView view,
@@ -46,6 +49,7 @@ final class ReadKeyspace implements Keyspace {
       Map<Key, KeyState> committedStates,
       LongSupplier keyCounter,
       PartitionState state,
+      boolean snapshot,
       long timeMillis,
       boolean timeSliced) {
     this.cachedRecord = cachedRecord;
@@ -54,6 +58,7 @@ final class ReadKeyspace implements Keyspace {
     this.removedKeys = removedKeys;
     this.keyCounter = keyCounter;
     this.state = state;
+    this.snapshot = snapshot;
     this.timeMillis = timeMillis;
     this.timeSliced = timeSliced;
   }
@@ -83,6 +88,7 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
+    checkKeyAccess(key);
     byte[] record = cachedRecord;
     if (record == null) {
       KeyState committedState = committedStates.get(key);
@@ -129,6 +135,7 @@ final class ReadKeyspace implements Keyspace {
   }
 
   private @Nullable KeyMetadata readMetadata(Key key) {
+    checkKeyAccess(key);
     if (cachedRecord != null && cachedRecord.length == 0) {
       metadataUncached = true;
       return null;
@@ -173,7 +180,7 @@ final class ReadKeyspace implements Keyspace {
             }
             lastPrefix = prefix;
             visitedCount++;
-            if (!metadata.isTombstone()) {
+            if (!metadata.isTombstone() && !isQuarantined(key)) {
               visitor.accept(key);
             }
             return true;
@@ -192,6 +199,23 @@ final class ReadKeyspace implements Keyspace {
   @Override
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  @Override
+  public void checkSlotAccess(Key key) {
+    if (snapshot && Quarantine.containsSlot(view, state, key)) {
+      throw new QuarantinedKeyException();
+    }
+  }
+
+  private void checkKeyAccess(Key key) {
+    if (isQuarantined(key)) {
+      throw new QuarantinedKeyException();
+    }
+  }
+
+  private boolean isQuarantined(Key key) {
+    return snapshot && Quarantine.containsKey(view, state, key);
   }
 
   private void checkExpiry(long expiryMillis) {

@@ -2,12 +2,13 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
@@ -35,6 +36,8 @@ final class ReadPipeline {
     NOT_READABLE,
     TOO_SLOW,
     TOO_LARGE,
+    KEY_QUARANTINED,
+    SNAPSHOT_REQUIRED,
     FAILED
   }
 
@@ -60,6 +63,9 @@ final class ReadPipeline {
    */
   private volatile int accessNumber = 1;
 
+  /** A read without a snapshot counts only if this is the same object before and after it. */
+  private volatile ReadFilter filter = ReadFilter.CLOSED;
+
   ReadPipeline(Replica replica, RestartReadGate restartGate) {
     this.restartGate = restartGate;
     this.replica = replica;
@@ -70,6 +76,21 @@ final class ReadPipeline {
   void setReadable(boolean readable) {
     if (readable != isReadable(accessNumber)) {
       accessNumber++;
+    }
+  }
+
+  /** Call this on the partition's scheduler, before the store changes to {@code state}. */
+  void prepareState(PartitionState state) {
+    if (!ReadFilter.createFilter(state).equals(filter)) {
+      filter = ReadFilter.CLOSED;
+    }
+  }
+
+  /** Call this on the partition's scheduler, once the store has {@code state}. */
+  void setState(PartitionState state) {
+    ReadFilter next = ReadFilter.createFilter(state);
+    if (!next.equals(filter)) {
+      filter = next;
     }
   }
 
@@ -112,7 +133,7 @@ final class ReadPipeline {
           || operation.containsScript()
           || !replica.isServing()
           || restartGate.isClosed()
-          || isPublishing(leader, keys)) {
+          || hasPendingTransition(leader, keys)) {
         awaitingApply.add(operation);
       } else if (keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())) {
         deferred.add(operation);
@@ -150,7 +171,12 @@ final class ReadPipeline {
     return record != null
         && record.length <= MAX_INLINE_RECORD_BYTES
         && executeOperation(
-                operation, RequestLane.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber)
+                operation,
+                RequestLane.EVENT_LOOP,
+                record,
+                Overlay.EMPTY,
+                initialAccessNumber,
+                false)
             == Outcome.SUCCEEDED;
   }
 
@@ -166,7 +192,8 @@ final class ReadPipeline {
         state == null
             ? tryExecuteCached(operation)
             : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
-                && executeOperation(operation, RequestLane.EVENT_LOOP, null, overlay, accessNumber)
+                && executeOperation(
+                        operation, RequestLane.EVENT_LOOP, null, overlay, accessNumber, false)
                     == Outcome.SUCCEEDED;
     if (executed) {
       operation.onSuccess();
@@ -186,10 +213,12 @@ final class ReadPipeline {
 
   /** Returns null if a read of {@code keys} must wait until {@code index} is applied. */
   private @Nullable Overlay findOverlay(Leader leader, List<Key> keys, long index) {
+    ReadFilter initialFilter = filter;
+    long unpublishedGroups = replica.getAppliedState().getUnpublishedGroups();
     Map<Key, KeyState> committedStates = new HashMap<>();
     for (Key key : keys) {
       UnappliedChanges.Node node = leader.getUnappliedChanges().findCommittedNode(key, index);
-      if (node == null) {
+      if (node == null || SlotGroups.containsKey(unpublishedGroups, key)) {
         continue;
       }
       KeyState state = findVisibleState(node.mutation);
@@ -198,16 +227,25 @@ final class ReadPipeline {
       }
       committedStates.put(key, state);
     }
-    return isPublishing(leader, keys) ? null : new Overlay(index, committedStates);
+    return hasPendingTransition(leader, keys) || hasFilterChanged(initialFilter)
+        ? null
+        : new Overlay(index, committedStates);
   }
 
   /**
-   * Returns whether other replicas may show staged changes of {@code keys}. The last entry of a
-   * publication is proposed after the first is applied, so one of the two states, read in this
-   * order, has its leaves.
+   * Returns whether the unapplied entries may publish a group of {@code keys}, or begin its repair.
+   * Otherwise they change either only its published state or only its unpublished one.
    */
-  private boolean isPublishing(Leader leader, List<Key> keys) {
-    return leader.getState().isPublishing(keys) || replica.getAppliedState().isPublishing(keys);
+  private static boolean hasPendingTransition(Leader leader, List<Key> keys) {
+    long groups = UndoLog.getPendingGroups(leader);
+    return groups != SlotGroups.NONE
+        && keys.stream().anyMatch(key -> SlotGroups.containsKey(groups, key));
+  }
+
+  /** An equal filter may be a later one, with a whole repair between the two. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasFilterChanged(ReadFilter initialFilter) {
+    return filter != initialFilter || initialFilter == ReadFilter.CLOSED;
   }
 
   /** A purge changes nothing that a client sees, so its key is read as the purged tombstone. */
@@ -238,7 +276,12 @@ final class ReadPipeline {
       Overlay overlay,
       int initialAccessNumber,
       Consumer<Operation> onExecuted) {
-    Outcome outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber);
+    boolean snapshotRequired = operation.getKeys().size() > 1 || operation.containsScript();
+    Outcome outcome =
+        executeOperation(operation, lane, null, overlay, initialAccessNumber, snapshotRequired);
+    if (outcome == Outcome.SNAPSHOT_REQUIRED) {
+      outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber, true);
+    }
     switch (outcome) {
       case TOO_SLOW, TOO_LARGE -> {
         boolean tooSlow = outcome == Outcome.TOO_SLOW;
@@ -257,8 +300,9 @@ final class ReadPipeline {
       }
       case SUCCEEDED -> onExecuted.accept(operation);
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
+      case KEY_QUARANTINED -> operation.onFailure(Failure.DIVERGED);
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
-      case FAILED -> operation.onFailure(Failure.UNAVAILABLE);
+      case FAILED, SNAPSHOT_REQUIRED -> operation.onFailure(Failure.UNAVAILABLE);
     }
   }
 
@@ -267,24 +311,21 @@ final class ReadPipeline {
       RequestLane lane,
       byte @Nullable [] cachedRecord,
       Overlay overlay,
-      int initialAccessNumber) {
+      int initialAccessNumber,
+      boolean snapshotRequired) {
     if (!isReadable(initialAccessNumber) || accessNumber != initialAccessNumber) {
       return Outcome.NOT_READABLE;
     }
     PartitionStore store = replica.getStore();
-    List<Key> keys = operation.getKeys();
-    try (PartitionSnapshot snapshot =
-        keys.size() > 1
-                || operation.containsScript()
-                || replica.getAppliedState().isPublishing(keys)
-            ? store.openSnapshot()
-            : null) {
+    ReadFilter initialFilter = filter;
+    try (PartitionSnapshot snapshot = snapshotRequired ? store.openSnapshot() : null) {
       PartitionView view = store;
+      PartitionState state = replica.getAppliedState();
       Map<Key, KeyState> committedStates = overlay.states;
       if (snapshot != null) {
         StoreHeader header = StoreHeader.decodeHeader(snapshot.readHeader());
-        long groups = header.state().publishingGroups();
-        view = groups == 0 ? snapshot : new StagedView(snapshot, groups);
+        state = header.state();
+        view = PublishedView.createView(snapshot, state);
         committedStates = overlay.selectStates(header);
       }
       ReadKeyspace keyspace =
@@ -293,15 +334,25 @@ final class ReadPipeline {
               replica.getRemovedKeys(),
               cachedRecord,
               committedStates,
-              () -> StagedView.countKeys(store),
-              replica.getAppliedState(),
+              () -> PublishedView.countKeys(store),
+              state,
+              snapshot != null,
               replica.getContext().clock().getWallTimeMillis(),
               lane.isTimeSliced(operation));
       lane.runRequest(() -> operation.execute(keyspace));
       if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }
+      if (snapshot == null
+          && (!initialFilter.passesRead(
+                  operation.getKeys(),
+                  lane == RequestLane.EVENT_LOOP ? store::findCachedMetadata : store::getMetadata)
+              || hasFilterChanged(initialFilter))) {
+        return Outcome.SNAPSHOT_REQUIRED;
+      }
       return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
+    } catch (QuarantinedKeyException _) {
+      return Outcome.KEY_QUARANTINED;
     } catch (TimeSliceException _) {
       return Outcome.TOO_SLOW;
     } catch (LargeAllocations.RefusedException _) {

@@ -318,6 +318,7 @@ public final class Replica {
     withheld =
         isReadable(newHeader) && !guard.admitState(incarnation, newHeader.replicationState());
     header = newHeader;
+    reads.setState(newHeader.state());
     reads.setReadable(isServing());
     restartGate.updateState(newHeader);
     readBarrier.setAppliedIndex(newHeader.applied().index());
@@ -369,6 +370,7 @@ public final class Replica {
               entry.state(),
               Objects.requireNonNullElse(entry.replicationState(), next.replicationState()));
     }
+    reads.prepareState(next.state());
     if (restoredCopyId == 0) {
       batch.commit(next.encodeHeader());
     } else {

@@ -15,9 +15,9 @@ record StoreHeader(LogPosition applied, PartitionState state, byte[] replication
   static final StoreHeader EMPTY =
       new StoreHeader(LogPosition.START, PartitionState.EMPTY, new byte[0]);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** Version 2 only adds a flag to the state. */
+  /** Later versions only add flags and optional components to the state. */
   private static final int OLDEST_READ_VERSION = 1;
 
   static StoreHeader loadHeader(PartitionStore store) {

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The newest unapplied put or delete of each row that {@link Leader#findRow} can read. */
 final class UnappliedRows {
   private static final Set<Table> INDEXED_TABLES =
-      EnumSet.of(Table.MISSED_REMOVALS, Table.SENT_GROUPS, Table.UNRESOLVED_WRITES);
+      EnumSet.of(
+          Table.MISSED_REMOVALS,
+          Table.SENT_GROUPS,
+          Table.UNRESOLVED_WRITES,
+          Table.UNDO_ROWS,
+          Table.DIVERGED_KEYS,
+          Table.QUARANTINED_KEYS);
 
   private record RowKey(Table table, ByteBuffer key) {}
 

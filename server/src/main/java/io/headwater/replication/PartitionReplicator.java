@@ -6,14 +6,14 @@ import io.headwater.link.Packet;
 import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
 import io.headwater.partition.PartitionState;
+import io.headwater.partition.RepairFinisher;
 import io.headwater.partition.Role;
-import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
-import io.headwater.replication.lostwrites.LostWriteExporter;
+import io.headwater.replication.lostwrites.DivergedKeys;
 import io.headwater.replication.lostwrites.MissedRemovals;
 import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Message;
@@ -30,6 +30,7 @@ import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.replication.takeover.ClaimGate;
 import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.LossWindows;
@@ -56,7 +57,7 @@ final class PartitionReplicator implements LeaderListener {
   private final LeaderContext context;
   private final ReplicationState state;
   private final PartitionRestore restore;
-  private final StagedChangePublisher publisher;
+  private final RepairFinisher repairFinisher;
 
   private final LostWriteRequests lostWrites;
   private final ClaimGate gate;
@@ -86,12 +87,7 @@ final class PartitionReplicator implements LeaderListener {
       leader.execute(() -> context.commitState(() -> {}));
     }
     restore = new PartitionRestore(context);
-    publisher =
-        new StagedChangePublisher(
-            leader,
-            (key, next, baseVersion) ->
-                LostWriteExporter.exportIfLost(context, key, next, baseVersion),
-            context::commitState);
+    repairFinisher = new RepairFinisher(leader, new DivergedKeys(context), context::commitState);
 
     lostWrites = new LostWriteRequests(context, this::findInboundSession);
     gate = new ClaimGate(context);
@@ -132,7 +128,7 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public void onEntriesApplied() {
-    publisher.publishChanges();
+    repairFinisher.advanceRepairs();
     if (role instanceof SourceRole source) {
       source.enforceQueueBound();
     }
@@ -395,7 +391,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void runTick() {
-    publisher.publishChanges();
+    repairFinisher.advanceRepairs();
     SiteDirective directive = context.getDirective();
     lostWrites.runTick();
     if (directive.epoch() > state.epoch && !restore.isLoading() && !isSourceWithoutData()) {
@@ -577,8 +573,14 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void changeEpoch(long epoch, String sourceSite, Runnable onChanged) {
-    if (context.leader().getState().publishingGroups() != 0) {
-      // Reads have seen the staged changes, so they are moved first. The cause of this call recurs.
+    GroupRepairs repairs = new GroupRepairs(context);
+    if (!repairs.isSettled() || context.leader().getState().getUnpublishedGroups() != 0) {
+      // The records are restored first. The cause of this call recurs.
+      if (repairs.isSettled() && role instanceof SinkRole sink) {
+        sink.closeSession();
+        repairs.discardChanges();
+        context.commitState(() -> {});
+      }
       return;
     }
     long clockStepMillis = getClockStepMillis();

@@ -5,6 +5,7 @@ import io.headwater.command.TaskCodec;
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
@@ -101,6 +102,7 @@ final class Routing {
           "ERR unknown outcome: the source did not answer, and the write may or may not take effect";
       case UNREPLICATED ->
           "ERR unknown outcome: the source answered, but its changes did not arrive, and the write may or may not take effect";
+      case DIVERGED -> QuarantinedKeyException.ERROR;
       case DISK_FULL -> "ERR disk full: the write was refused";
       case TOO_LARGE ->
           "ERR write exceeds the limit of %d bytes or %d keys"

@@ -301,7 +301,7 @@ final class SlotQueue {
       retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
       retryTasks = null;
     }
-    if (failure == Failure.DISK_FULL
+    if ((failure == Failure.DISK_FULL || failure == Failure.DIVERGED)
         && batch.tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1) {
       for (RoutedTask routed : batch.tasks) {
         routed.isolated = true;
@@ -342,6 +342,7 @@ final class SlotQueue {
           false;
       case READ_ONLY -> !connection.server.limits.forwardWrites();
       case DISK_FULL,
+          DIVERGED,
           TOO_LARGE,
           SOURCE_UNREACHABLE,
           SINK_FAR_BEHIND,

@@ -154,6 +154,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public @Nullable KeyMetadata findCachedMetadata(Key key) {
+    return keyRows.findCachedMetadata(key);
+  }
+
+  @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return keyRows.getMetadata(key);
   }

@@ -48,6 +48,10 @@ final class KeyRows {
     return getShard(key).tryGetRecord(cacheOwner, key);
   }
 
+  @Nullable KeyMetadata findCachedMetadata(Key key) {
+    return getShard(key).tryGetMetadata(cacheOwner, key);
+  }
+
   byte @Nullable [] getRecord(Key key) {
     byte[] record = getShard(key).getRecord(cacheOwner, key);
     if (record != null || getShard(key).isMissing(cacheOwner, key)) {

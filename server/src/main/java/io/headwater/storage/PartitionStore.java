@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public interface PartitionStore extends PartitionView {
    * have none, and otherwise null. Thread-safe; never blocks.
    */
   byte @Nullable [] findCachedRecord(Key key);
+
+  /** Like {@link #findCachedRecord}, for the metadata of a key that has a record. */
+  @Nullable KeyMetadata findCachedMetadata(Key key);
 
   /**
    * Returns whether cache misses currently wait for the device. Otherwise {@link #prefetchKeys}

@@ -43,7 +43,10 @@ public final class RowKeys {
     SENT_GROUPS,
     REPLAYABLE_WRITES,
     EVIDENCE_INDEX,
-    REPLACED_CHANGES;
+    REPLACED_CHANGES,
+    UNDO_ROWS,
+    DIVERGED_KEYS,
+    QUARANTINED_KEYS;
 
     public static Section getSection(Table table) {
       return switch (table) {
@@ -62,6 +65,9 @@ public final class RowKeys {
         case REPLAYABLE_WRITES -> REPLAYABLE_WRITES;
         case EVIDENCE_INDEX -> EVIDENCE_INDEX;
         case REPLACED_CHANGES -> REPLACED_CHANGES;
+        case UNDO_ROWS -> UNDO_ROWS;
+        case DIVERGED_KEYS -> DIVERGED_KEYS;
+        case QUARANTINED_KEYS -> QUARANTINED_KEYS;
       };
     }
   }

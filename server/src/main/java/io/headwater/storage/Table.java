@@ -8,7 +8,7 @@ public enum Table {
   LOST_WRITES,
   /** Written by releases through 0.3.0, and emptied by the migration. */
   ADOPTED_KEYS,
-  /** At a sink, changes that fullsync has received and may not show yet. */
+  /** Repairs that release 0.2.0 or 0.3.0 stored, until a leader has applied or deleted them. */
   STAGED_CHANGES,
   /** At the source, the keys that have changed since the position of a sink that lags. */
   CHANGE_INDEX,
@@ -31,5 +31,11 @@ public enum Table {
   /** Written by releases through 0.3.0, and emptied by the migration. */
   EVIDENCE_INDEX,
   /** Written by releases through 0.3.0, and emptied by the migration. */
-  REPLACED_CHANGES
+  REPLACED_CHANGES,
+  /** The published states of the keys that an unpublished repair has changed. */
+  UNDO_ROWS,
+  /** The states that a repair replaces and that must be listed as lost writes. */
+  DIVERGED_KEYS,
+  /** The keys that reads are refused for. */
+  QUARANTINED_KEYS
 }

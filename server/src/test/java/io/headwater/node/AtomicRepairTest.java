@@ -14,6 +14,7 @@ import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,7 +30,7 @@ class AtomicRepairTest {
   private static final int LAST_ROUND = 8;
 
   private CoreDeployment deployment;
-  private boolean publicationSeen;
+  private boolean repairSeen;
 
   @ParameterizedTest
   @ValueSource(strings = {"1GiB", "16KiB"})
@@ -43,11 +44,10 @@ class AtomicRepairTest {
       assertThat(rounds).hasSize(1);
       long endNanos = deployment.simulator.getNanoTime() + Duration.ofMillis(5).toNanos();
       deployment.simulator.runUntil(
-          () -> isPublishing() || deployment.simulator.getNanoTime() >= endNanos,
-          CoreDeployment.TIMEOUT);
+          () -> deployment.simulator.getNanoTime() >= endNanos, CoreDeployment.TIMEOUT);
     } while (!rounds.contains(LAST_ROUND));
 
-    assertThat(publicationSeen).isTrue();
+    assertThat(repairSeen).isTrue();
     assertThat(deployment.waitUntilStreaming("a-1").sinks().getFirst().fullsyncKeysSent())
         .isEqualTo(NAMES.size());
   }
@@ -55,22 +55,21 @@ class AtomicRepairTest {
   @Test
   void promotionDiscardsAnUnfinishedRepair() {
     healAfterTransactions("16KiB");
-    deployment.simulator.runUntil(
-        () -> countStagedChanges() > NAMES.size() / 3, CoreDeployment.TIMEOUT);
+    deployment.simulator.runUntil(() -> countUndoRows() > NAMES.size() / 3, CoreDeployment.TIMEOUT);
     deployment.configs.getNodeNames("a").forEach(deployment::crashNode);
     deployment.cutSite("a");
 
     promoteSink();
 
     assertThat(readRounds()).containsExactly(0);
-    assertThat(countStagedChanges()).isZero();
+    assertThat(countUndoRows()).isZero();
   }
 
   @Test
   void publicationSurvivesACrashOfTheSiteAndAPromotion() {
     healAfterTransactions("16KiB");
-    deployment.simulator.runUntil(
-        () -> isPublishing() && countStagedChanges() < NAMES.size(), CoreDeployment.TIMEOUT);
+    deployment.simulator.runUntil(this::isRepairing, CoreDeployment.TIMEOUT);
+    deployment.simulator.runUntil(() -> !isRepairing(), CoreDeployment.TIMEOUT);
     deployment.cutSite("a");
     deployment.configs.getNodeNames("b").forEach(deployment::crashNode);
     deployment.configs.getNodeNames("b").forEach(deployment::startNode);
@@ -78,11 +77,11 @@ class AtomicRepairTest {
     promoteSink();
 
     assertThat(readRounds()).containsExactly(LAST_ROUND);
-    assertThat(countStagedChanges()).isZero();
+    assertThat(countUndoRows()).isZero();
   }
 
   @Test
-  void purgeDuringAPublicationChangesNoAnswer() {
+  void rollbackRestoresKeysWhoseTombstonesWerePurged() {
     healAfterWrites(
         "16KiB",
         "tombstone_max_bytes = \"1B\"",
@@ -99,14 +98,9 @@ class AtomicRepairTest {
                           .forEach(name -> keyspace.deleteRecord(createKey(name))));
           assertThat(deployment.awaitResult(write)).isNull();
         });
-    // With this commit latency, the publication spans several ticks of the purger.
-    for (String follower : List.of("b-2", "b-3")) {
-      deployment.network.setLatency("b-1", follower, Duration.ofMillis(10), Duration.ZERO);
-    }
-    deployment.network.setLatency("b-2", "b-3", Duration.ofMillis(10), Duration.ZERO);
     deployment.simulator.runUntil(
         () ->
-            isPublishing()
+            isRepairing()
                 && AppliedHeader.loadHeader(getSinkStore())
                     .state()
                     .purgedThrough()
@@ -120,14 +114,13 @@ class AtomicRepairTest {
 
     assertThat(NAMES)
         .filteredOn(
-            name ->
-                Arrays.equals(getSinkStore().getRecord(createKey(name)), createRecord(LAST_ROUND)))
-        .isEqualTo(NAMES.subList(NAMES.size() / 2, NAMES.size()));
-    assertThat(getSinkStore().getKeyCount()).isEqualTo(NAMES.size() / 2);
+            name -> Arrays.equals(getSinkStore().getRecord(createKey(name)), createRecord(0)))
+        .isEqualTo(NAMES);
+    assertThat(getSinkStore().getKeyCount()).isEqualTo(NAMES.size());
   }
 
   @Test
-  void keyCountIncludesTheWholeTransactionDuringItsPublication() {
+  void keyCountChangesOnlyWithThePublication() {
     int deletedKeyCount = NAMES.size() / 2;
     int createdKeyCount = NAMES.size() / 6;
     healAfterWrites(
@@ -151,10 +144,11 @@ class AtomicRepairTest {
                   });
           assertThat(deployment.awaitResult(write)).isNull();
         });
-    deployment.simulator.runUntil(this::isPublishing, CoreDeployment.TIMEOUT);
+    deployment.simulator.runUntil(this::isRepairing, CoreDeployment.TIMEOUT);
 
     List<Long> keyCounts = new ArrayList<>();
-    while (isPublishing()) {
+    for (boolean repairing = true; repairing; ) {
+      repairing = isRepairing();
       var read =
           deployment.submitOperation(
               "b-1", NAMES.getFirst(), false, keyspace -> keyCounts.add(keyspace.getKeyCount()));
@@ -162,8 +156,8 @@ class AtomicRepairTest {
     }
 
     assertThat(keyCounts)
-        .hasSizeGreaterThan(1)
-        .containsOnly((long) NAMES.size() - deletedKeyCount + createdKeyCount);
+        .isSortedAccordingTo(Comparator.reverseOrder())
+        .containsOnly((long) NAMES.size(), (long) NAMES.size() - deletedKeyCount + createdKeyCount);
   }
 
   private void healAfterTransactions(String queueBound) {
@@ -228,7 +222,7 @@ class AtomicRepairTest {
                     .forEach(record -> rounds.add((int) record[record.length - 1])));
     deployment.simulator.runUntil(
         () -> {
-          publicationSeen |= isPublishing();
+          repairSeen |= isRepairing();
           return read.isDone();
         },
         CoreDeployment.TIMEOUT);
@@ -241,13 +235,13 @@ class AtomicRepairTest {
     deployment.awaitResult(deployment.getOperations("b-1").promoteSite(false, 0));
   }
 
-  private boolean isPublishing() {
-    return AppliedHeader.loadHeader(getSinkStore()).state().publishingLeaves() != null;
+  private boolean isRepairing() {
+    return AppliedHeader.loadHeader(getSinkStore()).state().getUnpublishedGroups() != 0;
   }
 
-  private int countStagedChanges() {
+  private int countUndoRows() {
     List<byte[]> rowKeys = new ArrayList<>();
-    getSinkStore().scanTable(Table.STAGED_CHANGES, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
+    getSinkStore().scanTable(Table.UNDO_ROWS, new byte[0], (rowKey, _) -> rowKeys.add(rowKey));
     return rowKeys.size();
   }
 

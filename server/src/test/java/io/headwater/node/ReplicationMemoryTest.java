@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.EntryReservation;
-import io.headwater.partition.StagedChange;
 import io.headwater.record.Key;
-import io.headwater.record.LeafRange;
 import io.headwater.runtime.LargeAllocations;
+import io.headwater.storage.Table;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +69,7 @@ class ReplicationMemoryTest {
   }
 
   @Test
-  void publicationOfStagedRecordsWaitsForMemory() {
+  void repairOfLargeRecordsWaitsForMemory() {
     var sites = new SitePair(16, "queue_max_bytes = \"1MiB\"");
     CoreDeployment deployment = sites.deployment;
     List<String> keys = createKeys("{slot}", 3, 16);
@@ -86,13 +84,13 @@ class ReplicationMemoryTest {
     var replica =
         deployment.getCore("b-1").findPartition(deployment.getPartition("{slot}")).getReplica();
     deployment.simulator.runUntil(
-        () -> replica.getAppliedState().publishingLeaves() != null, CoreDeployment.TIMEOUT);
+        () -> replica.getAppliedState().getUnpublishedGroups() != 0, CoreDeployment.TIMEOUT);
 
     var otherPartitions = replica.getContext().proposalBudget().openPoolAccount();
     otherPartitions.chargeBytes(2 * POOL_BYTES);
     deployment.simulator.runFor(Duration.ofSeconds(1));
 
-    assertThat(replica.getAppliedState().publishingLeaves()).isNotNull();
+    assertThat(replica.getAppliedState().getUnpublishedGroups()).isNotZero();
     otherPartitions.closeAccount();
     sites.assertConvergence();
   }
@@ -118,7 +116,7 @@ class ReplicationMemoryTest {
   }
 
   @Test
-  void formerSourceStagesItsLostDeletesInEntriesWithinItsShare() {
+  void formerSourceReplacesItsLostDeletesInEntriesWithinItsShare() {
     var sites = new SitePair(64, "");
     CoreDeployment deployment = sites.deployment;
     List<String> keys = createKeys("{slot}", 5000, 16);
@@ -132,16 +130,15 @@ class ReplicationMemoryTest {
         });
 
     var store = sites.getStore("a-1", deployment.getPartition("{slot}"));
-    Set<Key> stagedKeys = new HashSet<>();
+    List<byte[]> undoRows = new ArrayList<>();
     deployment.simulator.runUntil(
         () -> {
-          StagedChange.scanChanges(store, LeafRange.ALL, null, (key, _) -> stagedKeys.add(key));
-          return !stagedKeys.isEmpty();
+          store.scanTable(Table.UNDO_ROWS, new byte[0], (rowKey, _) -> undoRows.add(rowKey));
+          return !undoRows.isEmpty();
         },
         CoreDeployment.TIMEOUT);
 
-    assertThat(EntryReservation.estimateHeapBytes(stagedKeys.size(), 0))
-        .isLessThan(POOL_BYTES / 64);
+    assertThat(EntryReservation.estimateHeapBytes(undoRows.size(), 0)).isLessThan(POOL_BYTES / 64);
     deployment.waitUntilStreaming("b-1");
     assertThat(store.getKeyCount()).isEqualTo(keys.size());
   }

@@ -4,6 +4,7 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.Role;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
@@ -36,7 +37,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
     if (state.coverage.hasGap()
         || !state.hasData()
         || partition.role() == Role.REJOINING
-        || partition.publishingGroups() != 0) {
+        || partition.getUnpublishedGroups() != SlotGroups.NONE) {
       export.exporter().close();
       throw new RequestRefusedException(
           "its data is incomplete until a fullsync has finished; wait, or back up another site");

@@ -5,14 +5,9 @@ import io.headwater.hashtree.TreeSummary;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
-import io.headwater.partition.StagedChange;
-import io.headwater.partition.StagedView;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -20,9 +15,8 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplyCredit;
-import io.headwater.replication.stream.StagingArea;
+import io.headwater.replication.stream.RepairTarget;
 import io.headwater.replication.stream.StatementApplier;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,8 +46,7 @@ public final class FullsyncReceiver {
   private final SessionScope scope;
   private final InboundBatches batches;
   private final StatementApplier applier;
-  private final StagingArea staging;
-  private final ReplicationState state;
+  private final RepairTarget target;
   private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
 
   public FullsyncReceiver(
@@ -62,85 +55,45 @@ public final class FullsyncReceiver {
       SessionScope scope,
       InboundBatches batches,
       StatementApplier applier,
-      StagingArea staging) {
+      RepairTarget target) {
     this.context = context;
     this.channel = channel;
     this.scope = scope;
     this.batches = batches;
     this.applier = applier;
-    this.staging = staging;
-    this.state = context.state();
+    this.target = target;
   }
 
-  /**
-   * Returns false if {@code check} started a publication, after which it must be evaluated again.
-   */
-  public boolean evaluateCheck(SourceMessage.Check check) {
+  /** Compares the hash of {@code check}. All entries must be applied. */
+  public void evaluateCheck(SourceMessage.Check check) {
     LeafRange range = check.range();
     if (!range.hasWholeSlotGroups()) {
       throw new MalformedDataException("Check of " + range + " splits a slot group");
     }
+    if (!check.position().equals(target.getPosition())) {
+      throw new MalformedDataException(
+          "Check has position=%s; expected %s".formatted(check.position(), target.getPosition()));
+    }
+    boolean equal = context.getStore().summarizeLeaves(range).hash().equals(check.hash());
     if (!check.binding()) {
-      boolean equal = context.getStore().summarizeLeaves(range).hash().equals(check.hash());
       sendCheckReply(check, equal ? null : List.of());
-      return true;
-    }
-    boolean equal = staging.computeHash(range).equals(check.hash());
-    if (!equal || state.coverage.hasGap()) {
-      state.inheritHorizon(check.tombstoneHorizon());
-      batches.requireEntry();
-    }
-    if (!equal) {
-      state.coverage.openGap(range, context.leader().getState().position());
-      sendPartHashes(check);
-    } else {
-      if (staging.hasChanges(range)) {
-        staging.publishChanges(range);
-      }
-      closeGap(range);
+    } else if (equal) {
+      target.recordEquality(range, check.tombstoneHorizon());
       sendCheckReply(check, null);
-    }
-    return true;
-  }
-
-  private void closeGap(LeafRange range) {
-    PartitionState partition = context.leader().getState();
-    boolean hadGap = state.coverage.hasGap();
-    state.coverage.closeGap(range);
-    if (hadGap && !state.coverage.hasGap()) {
-      state.seeded = true;
-      state.restorePending = false;
-      state.takeover.forgetOwnEpochs();
-      LostWriteExporter.finishExport(context);
-      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
+    } else {
+      target.inheritHorizon(check.tombstoneHorizon());
+      target.recordDifference(range);
+      sendCheckReply(
+          check,
+          Arrays.stream(RangeComparison.readPartHashes(context.getStore(), range))
+              .boxed()
+              .toList());
     }
   }
 
   private void sendCheckReply(SourceMessage.Check check, @Nullable List<Long> partHashes) {
     batches.runAfterCommit(
         () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), partHashes)));
-  }
-
-  private void sendPartHashes(SourceMessage.Check check) {
-    LeafRange range = check.range();
-    long[] hashes = RangeComparison.readPartHashes(context.getStore(), range);
-    int partLeafCount = range.getLeafCount() / hashes.length;
-    scope.readInBackground(
-        0,
-        view -> {
-          StagedChange.scanChanges(
-              view,
-              range,
-              null,
-              (key, change) -> {
-                hashes[(key.getLeaf() - range.start()) / partLeafCount] +=
-                    change.getHashDifference().low();
-                return true;
-              });
-          return new SinkMessage.CheckReply(
-              check.requestId(), Arrays.stream(hashes).boxed().toList());
-        },
-        channel::sendMessage);
   }
 
   public void answerSketch(SourceMessage.Sketch sketch) {
@@ -171,16 +124,13 @@ public final class FullsyncReceiver {
   }
 
   private void readVersions(SourceMessage.VersionRequest request, List<Key> keys) {
-    Version position = context.getAppliedState().position();
-    var reader = new SinkVersionReader(state.coverage.createCopy(), position);
-    boolean staged = staging.hasChanges(LeafRange.ALL);
+    Version position = target.getPosition();
+    var reader = new SinkVersionReader(keys, target::getCommonPosition);
     // The source sends no repair before this answer, so the background rate limit also paces
     // repairs.
     scope.readInBackground(
         keys.size() * THROTTLED_BYTES_PER_REPAIR,
-        view ->
-            reader.readAnswer(
-                staged ? new StagedView(view, LeafRange.ALL) : view, keys, request.unsignedKeys()),
+        view -> reader.readAnswer(view, keys, request.unsignedKeys()),
         answer -> {
           requestedKeys.put(
               request.requestId(),
@@ -212,19 +162,30 @@ public final class FullsyncReceiver {
         : List.of();
   }
 
-  /** Returns false if {@code repair} opened a gap that the source does not know of. */
-  public boolean evaluateRepair(SourceMessage.Repair repair, List<Statement> statements) {
-    RequestedKeys requested = requestedKeys.remove(repair.requestId());
+  /**
+   * Applies the statements of {@code repair} from {@code firstIndex} on. Returns the index at which
+   * the next entry must continue, which is their number at the end, or {@link
+   * StatementApplier#GAP_OPENED}.
+   */
+  public int evaluateRepair(
+      SourceMessage.Repair repair, List<Statement> statements, int firstIndex) {
+    RequestedKeys requested = requestedKeys.get(repair.requestId());
     BitSet indexes = repair.repairedKeys();
     if (requested == null || !requested.matchesRepair(indexes, statements)) {
       throw new MalformedDataException(
           "Repair with requestId=" + repair.requestId() + " matches no answered version request");
     }
     batches.requireEntry();
-    state.inheritHorizon(repair.tombstoneHorizon());
-    return applier.applyRepairs(
-        requested.selectKeys(indexes),
-        indexes.stream().mapToObj(requested.versions::get).toList(),
-        statements);
+    target.inheritHorizon(repair.tombstoneHorizon());
+    int endIndex =
+        applier.applyRepairs(
+            requested.selectKeys(indexes),
+            indexes.stream().mapToObj(requested.versions::get).toList(),
+            statements,
+            firstIndex);
+    if (endIndex == statements.size()) {
+      requestedKeys.remove(repair.requestId());
+    }
+    return endIndex;
   }
 }

@@ -6,16 +6,19 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.protocol.Statements;
+import io.headwater.replication.stream.RepairTarget;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** At a sink, reads the answer to a {@code VersionRequest}, in the background. */
@@ -52,13 +55,12 @@ final class SinkVersionReader {
     }
   }
 
-  private final Coverage coverage;
-  private final Version position;
+  /** By slot group: see {@link RepairTarget#getCommonPosition}. */
+  private final Map<Integer, Version> commonPositions = new HashMap<>();
 
-  /** The sink has {@code coverage} at {@code position}. */
-  SinkVersionReader(Coverage coverage, Version position) {
-    this.coverage = coverage;
-    this.position = position;
+  /** Creates a reader of {@code keys}, on the partition's scheduler. */
+  SinkVersionReader(List<Key> keys, Function<Integer, Version> commonPositionReader) {
+    keys.forEach(key -> commonPositions.computeIfAbsent(key.getSlotGroup(), commonPositionReader));
   }
 
   Answer readAnswer(PartitionView view, List<Key> keys, BitSet unsignedKeys) {
@@ -76,7 +78,7 @@ final class SinkVersionReader {
       Version version = metadata.version();
       boolean sourceHasRecord =
           unsignedKeys.get(index)
-              && !version.isAfter(coverage.getCompletePosition(key.getLeaf(), position));
+              && !version.isAfter(commonPositions.getOrDefault(key.getSlotGroup(), Version.ZERO));
       byte[] record =
           sourceHasRecord
                   || signatureBytes > MAX_ANSWER_SIGNATURE_BYTES

@@ -2,12 +2,9 @@ package io.headwater.replication.fullsync;
 
 import io.headwater.hashtree.SetSketch;
 import io.headwater.hashtree.TreeSummary;
-import io.headwater.partition.StagedChange;
-import io.headwater.partition.StagedView;
 import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
@@ -94,21 +91,7 @@ final class SketchReader {
 
   /** At a sink, answers {@code sketch}, whose leaves have {@code treeHash} here. */
   static Reply compareSketch(PartitionView view, SourceMessage.Sketch sketch, RecordHash treeHash) {
-    LeafRange leaves = sketch.range().keyHashes().getLeaves();
-    RecordHash[] stagedHash = {treeHash};
-    if (sketch.range().keyHashes().hasWholeLeaves()) {
-      StagedChange.scanChanges(
-          view,
-          leaves,
-          null,
-          (_, change) -> {
-            stagedHash[0] = stagedHash[0].add(change.getHashDifference());
-            return true;
-          });
-    }
-    RecordIndex index =
-        indexRecords(
-            new StagedView(view, leaves), sketch.range(), stagedHash[0], MAX_SINK_INDEX_BYTES);
+    RecordIndex index = indexRecords(view, sketch.range(), treeHash, MAX_SINK_INDEX_BYTES);
     Long2ObjectMap<Key> keysByHash = index.keysByHash;
     long[] difference =
         keysByHash == null

@@ -90,36 +90,6 @@ public final class LostWriteExporter {
     }
   }
 
-  /**
-   * Call this before {@code replacement} becomes the evaluated state of {@code key}, and commit the
-   * replication state with it.
-   *
-   * @param streamedBaseVersion for a streamed change, the version that it replaced at the source
-   */
-  public static void exportIfLost(
-      LeaderContext context, Key key, KeyState replacement, @Nullable Version streamedBaseVersion) {
-    KeyMetadata metadata = context.leader().getKeyMetadata(key);
-    if (metadata == null) {
-      return;
-    }
-    ReplicationState state = context.state();
-    ExportProgress progress = state.incidents.export;
-    if (progress != null && state.takeover.isLostWrite(metadata, state.history)) {
-      boolean replicated = metadata.version().equals(streamedBaseVersion);
-      if (!replicated) {
-        KeyState held = Objects.requireNonNull(context.leader().getKeyState(key));
-        exportWrite(context, progress, key, held, replacement.metadata());
-      }
-    }
-  }
-
-  /** Returns whether a change of {@code key} may export its evaluated state. */
-  public static boolean holdsLostWrite(LeaderContext context, Key key) {
-    ReplicationState state = context.state();
-    KeyMetadata metadata = context.leader().getKeyMetadata(key);
-    return metadata != null && state.takeover.isLostWrite(metadata, state.history);
-  }
-
   /** Call this in the entry that closes a sink's last gap. */
   public static void finishExport(LeaderContext context) {
     if (context.state().incidents.export != null) {
@@ -134,12 +104,9 @@ public final class LostWriteExporter {
         && !sourceHistory.containsVersion(metadata.lastTransaction());
   }
 
-  private static void exportWrite(
-      LeaderContext context,
-      ExportProgress progress,
-      Key key,
-      KeyState lost,
-      KeyMetadata replacement) {
+  static void exportWrite(
+      LeaderContext context, Key key, KeyState lost, @Nullable KeyMetadata replacement) {
+    ExportProgress progress = Objects.requireNonNull(context.state().incidents.export);
     if (progress.groupIds == null) {
       progress.groupIds = LostTransactions.loadGroups(context);
     }
@@ -161,8 +128,8 @@ public final class LostWriteExporter {
             lost.record(),
             marked,
             groupId,
-            isConcurrentChange(progress, replacement),
-            replacement.isTombstone() ? null : replacement.version()));
+            replacement != null && isConcurrentChange(progress, replacement),
+            replacement == null || replacement.isTombstone() ? null : replacement.version()));
   }
 
   /** Returns whether this site made its lost writes without {@code change}. */

@@ -118,9 +118,8 @@ public final class ReplicationState {
       state.restorePending = reader.readBoolean();
     }
     if (formatVersion > 1) {
-      reader
-          .readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)))
-          .forEach(group -> state.sink.stagedHashDifferences.put(group.getKey(), group.getValue()));
+      var _ =
+          reader.readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)));
       state.source.changeIndex = IndexExtent.readFrom(reader);
       state.incidents = Incidents.readFrom(reader);
       AdoptionFields.skipProgress(reader, formatVersion);
@@ -193,9 +192,7 @@ public final class ReplicationState {
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeVarint(source.drainRevision);
     writer.writeLong(restoreId).writeBoolean(restorePending);
-    writer.writeList(
-        sink.stagedHashDifferences.entrySet(),
-        (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));
+    writer.writeVarint(0);
     source.changeIndex.writeTo(writer);
     incidents.writeTo(writer);
 

@@ -1,6 +1,5 @@
 package io.headwater.replication.state;
 
-import io.headwater.record.RecordHash;
 import io.headwater.replication.protocol.CoveredSite;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,8 +33,8 @@ public final class SinkState {
   /** The first of the consecutive accepted epochs that name the current source. */
   public long firstSourceEpoch;
 
-  /** What the staged changes add to the hash of each slot group that has any. */
-  public final NavigableMap<Integer, RecordHash> stagedHashDifferences = new TreeMap<>();
+  /** The slot groups that a candidate has copied and verified, and publishes with its fork. */
+  public final NavigableMap<Integer, HeldGroup> heldGroups = new TreeMap<>();
 
   /** Returns whether {@link #coveredSites} includes every remote site of {@code directive}. */
   public boolean coversAllSites(SiteDirective directive) {

@@ -9,20 +9,20 @@ import io.headwater.record.Version;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.PartitionView;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 
 /**
  * Makes fullsync replace the tombstones of a sink that are outside its source's history. Tombstones
  * are not hashed, so one whose key the source lacks too would outlast the rollback of its
  * transaction, and a later takeover would apply that delete alone.
  *
- * <p>Each gets a staged placeholder record that no source has. The hashes of its slot group then
- * differ until the source's state of that key has replaced the placeholder.
+ * <p>Each gets an unpublished placeholder record that no source has. The hashes of its slot group
+ * then differ until the source's state of that key has replaced the placeholder.
  */
 public final class DivergentTombstones {
   private static final int MAX_PAGE_HEAP_BYTES = 4 << 20;
@@ -32,20 +32,21 @@ public final class DivergentTombstones {
   private final LeaderContext context;
   private final SessionScope scope;
   private final InboundBatches batches;
-  private final StagingArea staging;
+  private final RepairTarget target;
   private final Runnable onFinished;
+  private boolean requested;
   private boolean pending;
 
   public DivergentTombstones(
       LeaderContext context,
       SessionScope scope,
       InboundBatches batches,
-      StagingArea staging,
+      RepairTarget target,
       Runnable onFinished) {
     this.context = context;
     this.scope = scope;
     this.batches = batches;
-    this.staging = staging;
+    this.target = target;
     this.onFinished = onFinished;
   }
 
@@ -54,14 +55,34 @@ public final class DivergentTombstones {
     return pending;
   }
 
-  /** Call this in the batch that starts the stream. */
-  public void stagePlaceholders() {
-    Version position = context.leader().getState().position();
-    Version completePosition = context.state().coverage.getCompletePosition(position);
-    if (completePosition.epoch() != position.epoch()) {
+  /** Call this when a session's repairs may begin. */
+  public void requestPlaceholders() {
+    requested = true;
+  }
+
+  /** Returns whether {@link #startIfRequested} has yet to run. */
+  public boolean isRequested() {
+    return requested;
+  }
+
+  /** Call this between batches. It does nothing until {@link GroupRepairs#isSettled}. */
+  public void startIfRequested() {
+    if (!requested || scope.isClosed() || !new GroupRepairs(context).isSettled()) {
+      return;
+    }
+    requested = false;
+    Version position = target.getPosition();
+    Version commonPosition =
+        IntStream.range(0, Key.SLOT_GROUP_COUNT)
+            .filter(target::hasGap)
+            .mapToObj(target::getCommonPosition)
+            .reduce(position, Version::min);
+    if (commonPosition.epoch() != position.epoch()) {
       pending = true;
       batches.runAfterCommit(
-          () -> readPage(completePosition.getNext(), new byte[0], position.epoch()));
+          () -> readPage(commonPosition.getNext(), new byte[0], position.epoch()));
+      batches.requireEntry();
+      batches.commitBatch();
     }
   }
 
@@ -76,7 +97,7 @@ public final class DivergentTombstones {
             return;
           }
           context.leader().prefetchKeys(List.copyOf(page.keySet()));
-          page.forEach(this::stagePlaceholder);
+          page.forEach(this::writePlaceholder);
           Version lastVersion = page.lastEntry().getValue().version();
           byte[] lastKey = page.lastEntry().getKey().getBytes();
           byte[] nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
@@ -105,22 +126,21 @@ public final class DivergentTombstones {
     return page;
   }
 
-  private void stagePlaceholder(Key key, KeyMetadata tombstone) {
-    if (isDivergent(key, tombstone)
-        && tombstone.equals(context.leader().getKeyMetadata(key))
-        && staging.findChange(key) == null) {
-      staging.stageChange(
-          key, KeyState.createState(key, Version.ZERO, Version.ZERO, PLACEHOLDER_RECORD), null);
+  private void writePlaceholder(Key key, KeyMetadata tombstone) {
+    if (isDivergent(key, tombstone) && tombstone.equals(context.leader().getKeyMetadata(key))) {
+      var _ =
+          new GroupRepairs(context)
+              .changeKey(
+                  key,
+                  KeyState.createState(key, Version.ZERO, Version.ZERO, PLACEHOLDER_RECORD),
+                  null);
       batches.requireEntry();
     }
   }
 
   /** Replacing a lost delete also exports it. */
   private boolean isDivergent(Key key, KeyMetadata tombstone) {
-    ReplicationState state = context.state();
-    Version completePosition =
-        state.coverage.getCompletePosition(key.getLeaf(), context.leader().getState().position());
-    return tombstone.version().isAfter(completePosition)
-        && !state.history.containsVersion(tombstone.version());
+    int group = key.getSlotGroup();
+    return target.hasGap(group) && !target.containsVersion(group, tombstone.version());
   }
 }

@@ -4,14 +4,12 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
 import io.headwater.partition.Change;
 import io.headwater.partition.Leader;
-import io.headwater.partition.StagedChange;
-import io.headwater.partition.StagedChangePublisher;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
@@ -32,20 +30,24 @@ public final class StatementApplier {
   private static final int PAGE_SIZE = 1024;
 
   /**
-   * A small statement can export a large lost write, so the source's packet limits do not bound a
-   * former source's log entry. Above this size, such statements wait for the next comparison. Each
-   * lost write is exported once, so continuous writes cannot keep the hashes different.
+   * A small statement can replace a large record, which the entry must keep, so the sender's packet
+   * limits do not bound an entry. Above this size, a repair continues in the next entry, and a
+   * streamed change of a group with a gap is left to the group's comparison. A record is kept only
+   * once per repair, so continuous writes cannot keep the hashes different.
    */
-  public static final long MAX_REJOINING_ENTRY_BYTES = 4 << 20;
+  public static final long MAX_KEPT_BYTES = 4 << 20;
 
-  /** A key's state after {@code statement}, and whether that must be staged. */
-  private record Result(Key key, Statement statement, KeyState state, boolean staged) {}
+  /** Means that a statement has opened a gap that the source does not know of. */
+  public static final int GAP_OPENED = -1;
+
+  /** A key's state after {@code statement}. */
+  private record Result(Key key, Statement statement, KeyState state) {}
 
   private final LeaderContext context;
-  private final StagingArea staging;
+  private final RepairTarget target;
+  private final GroupRepairs repairs;
   private final Leader leader;
   private final KeyReferences references;
-  private final StagedChangePublisher.Listener listener;
 
   /**
    * The keys of recent versions, by {@link KeyReferences#getIndex}, in pages that are allocated on
@@ -53,26 +55,40 @@ public final class StatementApplier {
    */
   private final @Nullable Key[] @Nullable [] recentKeys;
 
-  public StatementApplier(
-      LeaderContext context,
-      StagingArea staging,
-      KeyReferences references,
-      StagedChangePublisher.Listener listener) {
-    this.listener = listener;
-    this.staging = staging;
+  public StatementApplier(LeaderContext context, RepairTarget target, KeyReferences references) {
     this.context = context;
+    this.target = target;
+    this.repairs = new GroupRepairs(context);
     this.leader = context.leader();
     this.references = references;
     this.recentKeys = new Key[Math.ceilDiv(references.getWindowSize(), PAGE_SIZE)][];
   }
 
   /** Returns what applying {@code statements} to the corresponding {@code keys} reads. */
-  public static KeyReads listReads(List<Key> keys, List<Statement> statements) {
+  public KeyReads listReads(List<Key> keys, List<Statement> statements) {
     KeyReads reads = new KeyReads();
     for (int index = 0; index < keys.size(); index++) {
-      reads.addKey(keys.get(index), statements.get(index).kind() == Statement.Kind.DELTA);
+      Key key = keys.get(index);
+      reads.addKey(key, isDelta(statements.get(index)) || keepsPublishedState(key));
     }
     return reads;
+  }
+
+  /**
+   * Returns the size of the published records that {@code statements} replace as a whole, and that
+   * the entry must therefore keep.
+   */
+  public long estimateKeptBytes(List<Key> keys, List<Statement> statements) {
+    boolean exporting = context.state().incidents.export != null;
+    List<Key> replacedKeys = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      if ((exporting || !isDelta(statements.get(index))) && keepsPublishedState(keys.get(index))) {
+        replacedKeys.add(keys.get(index));
+      }
+    }
+    leader.prefetchKeys(new KeyReads(List.of(), replacedKeys));
+    long byteCount = replacedKeys.stream().mapToLong(leader::getRecordBytes).sum();
+    return Math.min(byteCount, MAX_KEPT_BYTES + Records.MAX_RECORD_BYTES) * (exporting ? 2 : 1);
   }
 
   /**
@@ -94,11 +110,16 @@ public final class StatementApplier {
       keys.add(resolveKey(statement));
       rememberKey(keys.getLast(), statement, statement.version());
     }
-    leader.prefetchKeys(listReads(keys, statements));
+    prefetchKeys(keys, statements);
     List<Result> results = computeStreamResults(stream, keys, statements);
     boolean complete = results != null;
     if (results != null) {
-      results.forEach(result -> writeResult(result, result.statement.baseVersion()));
+      long keptBytes = 0;
+      for (Result result : results) {
+        if (keptBytes <= MAX_KEPT_BYTES || !hasGap(result.key)) {
+          keptBytes += writeResult(result);
+        }
+      }
     } else {
       openGap(start);
     }
@@ -107,12 +128,12 @@ public final class StatementApplier {
   }
 
   /**
-   * Applies repairs at the stream position. Returns false if that opened a gap that the source does
-   * not know of.
+   * Applies the repairs from {@code firstIndex} on. Returns the index at which the next entry must
+   * continue, which is their number at the end, or {@link #GAP_OPENED}.
    */
-  public boolean applyRepairs(
-      List<Key> keys, List<Version> baseVersions, List<Statement> statements) {
-    Version position = leader.getState().position();
+  public int applyRepairs(
+      List<Key> keys, List<Version> baseVersions, List<Statement> statements, int firstIndex) {
+    Version position = target.getPosition();
     for (Statement statement : statements) {
       if (statement.version().isAfter(position)) {
         throw new MalformedDataException(
@@ -120,20 +141,37 @@ public final class StatementApplier {
                 .formatted(statement.version(), position));
       }
     }
-    leader.prefetchKeys(listReads(keys, statements));
-    for (int index = 0; index < keys.size(); index++) {
+    prefetchKeys(
+        keys.subList(firstIndex, keys.size()), statements.subList(firstIndex, keys.size()));
+    long keptBytes = 0;
+    int index = firstIndex;
+    for (; index < keys.size() && keptBytes <= MAX_KEPT_BYTES; index++) {
       Key key = keys.get(index);
+      target.requireRepairable(key);
       rememberKey(key, statements.get(index), position);
       Result result =
           computeResult(key, null, statements.get(index), baseVersions.get(index), position);
       if (result != null) {
-        writeResult(result, null);
+        keptBytes += writeResult(result);
       } else if (!hasGap(key)) {
         openGap(position);
-        return false;
+        return GAP_OPENED;
       }
     }
-    return true;
+    return index;
+  }
+
+  /** Reads the record of a key that is replaced as a whole only if its metadata shows one. */
+  private void prefetchKeys(List<Key> keys, List<Statement> statements) {
+    KeyReads reads = new KeyReads();
+    for (int index = 0; index < keys.size(); index++) {
+      reads.addKey(keys.get(index), isDelta(statements.get(index)));
+    }
+    leader.prefetchKeys(reads);
+    leader.prefetchKeys(
+        reads.metadataKeys().stream()
+            .filter(key -> keepsPublishedState(key) && leader.getRecordBytes(key) > 0)
+            .toList());
   }
 
   /**
@@ -179,14 +217,9 @@ public final class StatementApplier {
       Statement statement,
       @Nullable Version baseVersion,
       Version position) {
-    java.util.Objects.requireNonNull(leader.publisher).moveIfStaged(key);
-    StagedChange stagedChange = earlier != null ? null : staging.findChange(key);
     KeyState pending = earlier != null ? earlier.state : null;
-    if (stagedChange != null) {
-      pending = stagedChange.computeState(key, leader.getKeyState(key));
-    }
     KeyMetadata held = pending != null ? pending.metadata() : leader.getKeyMetadata(key);
-    if (isNewer(held, position)) {
+    if (isNewer(key, held, position)) {
       return null;
     }
     boolean hasBase = isBase(held, baseVersion);
@@ -204,30 +237,27 @@ public final class StatementApplier {
       record = Statements.getWholeRecord(statement);
     }
     // Without the base, the sink has missed changes of the key, and any of them may be
-    // transactional.
-    boolean staged =
-        stagedChange != null
-            || (earlier != null && earlier.staged)
-            || staging.isStagingRequired(key, held, statement.transactional() || !hasBase);
-    // During the first fullsync, even a streamed creation can follow a transaction's delete.
+    // transactional. During the first fullsync, even a creation can follow a transaction's delete.
     boolean historyUnknown =
-        !context.state().seeded && hasGap(key) && (baseVersion == null || !hasBase);
+        hasGap(key) && (!hasBase || (baseVersion == null && !context.state().seeded));
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(
-            held, statement.version(), staged || historyUnknown || statement.transactional());
+            held, statement.version(), historyUnknown || statement.transactional());
     KeyState state = KeyState.createState(key, statement.version(), lastTransaction, record);
     int checksum = state.metadata().hash().getChecksum();
     return statement.checksum().orElse(checksum) == checksum
-        ? new Result(key, statement, state, staged)
+        ? new Result(key, statement, state)
         : null;
   }
 
   /**
    * The ordering rule: a statement about {@code position} never replaces a record or tombstone from
-   * after it.
+   * after it. A version outside the sender's history is not comparable.
    */
-  private static boolean isNewer(@Nullable KeyMetadata held, Version position) {
-    return held != null && held.version().isAfter(position);
+  private boolean isNewer(Key key, @Nullable KeyMetadata held, Version position) {
+    return held != null
+        && held.version().isAfter(position)
+        && target.containsVersion(key.getSlotGroup(), held.version());
   }
 
   /** A {@code baseVersion} that is null or zero stands for a key without a record. */
@@ -237,27 +267,26 @@ public final class StatementApplier {
         : held != null && held.version().equals(baseVersion);
   }
 
-  private void writeResult(Result result, @Nullable Version streamedBaseVersion) {
-    if (!result.staged
-        && leader.getEntryBytes() > MAX_REJOINING_ENTRY_BYTES
-        && hasGap(result.key)
-        && LostWriteExporter.holdsLostWrite(context, result.key)) {
-      return;
+  /** Returns the size of the published state that the entry keeps for {@code result}. */
+  private long writeResult(Result result) {
+    byte[] delta = isDelta(result.statement) ? result.statement.payload() : null;
+    if (hasGap(result.key)) {
+      return repairs.changeKey(result.key, result.state, delta);
     }
-    if (result.staged) {
-      staging.stageChange(result.key, result.state, streamedBaseVersion);
-    } else {
-      Statement statement = result.statement;
-      listener.beforeChange(result.key, result.state, streamedBaseVersion);
-      leader.changeKey(
-          result.key,
-          result.state,
-          statement.kind() == Statement.Kind.DELTA ? statement.payload() : null);
-    }
+    leader.changeKey(result.key, result.state, delta);
+    return 0;
+  }
+
+  private static boolean isDelta(Statement statement) {
+    return statement.kind() == Statement.Kind.DELTA;
   }
 
   private boolean hasGap(Key key) {
-    return context.state().coverage.hasGap(key.getLeaf());
+    return target.hasGap(key.getSlotGroup());
+  }
+
+  private boolean keepsPublishedState(Key key) {
+    return hasGap(key) && repairs.keepsPublishedState(key);
   }
 
   private void openGap(Version completePosition) {

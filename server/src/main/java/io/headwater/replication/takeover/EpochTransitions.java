@@ -13,7 +13,7 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
-import io.headwater.replication.stream.StagingArea;
+import io.headwater.replication.stream.GroupRepairs;
 import java.util.Set;
 
 /** The changes of a partition's durable state when it accepts a higher epoch. */
@@ -28,7 +28,7 @@ public final class EpochTransitions {
    */
   public static void changeEpoch(
       LeaderContext context, long epoch, String sourceSite, long clockStepMillis) {
-    StagingArea.discardChanges(context);
+    new GroupRepairs(context).discardChanges();
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     ReplicationState state = context.state();
 

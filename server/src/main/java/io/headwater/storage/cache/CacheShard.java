@@ -91,6 +91,18 @@ public final class CacheShard {
     }
   }
 
+  /** Like {@link #getMetadata}, but misses instead of waiting for the lock. */
+  public @Nullable KeyMetadata tryGetMetadata(int owner, Key key) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      return getMetadata(owner, key);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   public byte @Nullable [] getRecord(int owner, Key key) {
     return readEntry(owner, key, VALID_FLAG, this::copyRecord);
   }

@@ -6,11 +6,11 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
 import io.headwater.storage.PartitionView;
 import java.lang.reflect.Proxy;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SinkVersionReaderTest {
@@ -31,9 +31,10 @@ class SinkVersionReaderTest {
                         ? new byte[RECORD_BYTES]
                         : Collections.nCopies(KEY_COUNT, metadata));
 
+    List<Key> keys = Collections.nCopies(KEY_COUNT, new Key(new byte[1]));
+
     SinkVersionReader.Answer answer =
-        new SinkVersionReader(new Coverage(), VERSION)
-            .readAnswer(view, Collections.nCopies(KEY_COUNT, new Key(new byte[1])), new BitSet());
+        new SinkVersionReader(keys, _ -> Version.ZERO).readAnswer(view, keys, new BitSet());
 
     assertThat(answer.keyVersions())
         .hasSize(KEY_COUNT)

@@ -40,8 +40,8 @@ final class ReintroducedFaultTest {
     assertFound(
         "AtomicTransactions: after replication",
         new MethodReplacingLoader(
-            "replication.stream.StagingArea",
-            "isStagingRequired",
+            "replication.stream.GroupRepairs",
+            "keepsPublishedState",
             code -> code.iconst_0().ireturn()));
   }
 

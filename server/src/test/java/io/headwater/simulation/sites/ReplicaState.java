@@ -1,8 +1,9 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.AppliedHeader;
+import io.headwater.partition.PublishedView;
+import io.headwater.partition.Quarantine;
 import io.headwater.partition.Role;
-import io.headwater.partition.StagedView;
 import io.headwater.record.Epochs;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
@@ -31,8 +32,7 @@ final class ReplicaState {
 
     private KeyReader(PartitionStore store) {
       snapshot = store.openSnapshot();
-      LeafRange leaves = header.state().publishingLeaves();
-      view = leaves == null ? snapshot : new StagedView(snapshot, leaves);
+      view = PublishedView.createView(snapshot, header.state());
     }
 
     /** Returns null if a fault has damaged the stored record. */
@@ -40,7 +40,10 @@ final class ReplicaState {
       try {
         KeyState state = view.getState(key.key);
         byte[] record = state == null ? null : state.record();
-        return new KeyView(record, state != null && record == null, false);
+        return new KeyView(
+            record,
+            state != null && record == null,
+            Quarantine.containsKey(view, header.state(), key.key));
       } catch (DamagedDataException _) {
         return null;
       }
@@ -128,7 +131,7 @@ final class ReplicaState {
 
   /** Returns false only if no key is quarantined. */
   boolean mayRefuseKeys() {
-    return false;
+    return header.state().getQuarantinedKeyCount() > 0 || !header.state().isSettled();
   }
 
   /** Returns whether the partition has begun a {@code sink reset} after {@code previous}. */

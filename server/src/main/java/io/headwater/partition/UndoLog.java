@@ -1,0 +1,124 @@
+package io.headwater.partition;
+
+import io.headwater.partition.DivergenceHook.Verdict;
+import io.headwater.record.Key;
+import io.headwater.record.KeyState;
+import io.headwater.record.SlotGroups;
+import io.headwater.storage.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds unpublished changes to a leader's entry. Such a change replaces the record in place, and
+ * keeps the published state in an {@link UndoRow}, which reads return instead. Publishing a slot
+ * group deletes its rows with one range delete, whatever their number (journal/exact-groups.md).
+ *
+ * <p>A group's first unpublished change and its publication must be applied before the opposite
+ * transition is evaluated. A leader's reads then find every pending transition by comparing the
+ * evaluated state with the applied one.
+ */
+public final class UndoLog {
+  private UndoLog() {}
+
+  /**
+   * Like {@link Leader#changeKey}, but reads see the change only after {@link #publishGroups}.
+   * Returns the size of the rows that this has added to the entry.
+   */
+  public static long changeKey(
+      Leader leader, Key key, KeyState next, byte @Nullable [] delta, DivergenceHook hook) {
+    PartitionState state = leader.getState();
+    long group = SlotGroups.createMask(key.getSlotGroup());
+    requireStableGroups(leader, group & ~state.undo().groups(), group);
+    KeyState current = leader.getKeyMetadata(key) == null ? null : leader.getKeyState(key);
+    UndoRow row = findRow(leader, key, current);
+    KeyState published = row == null ? current : row.computeState(key, current);
+    // A group that is being listed was published in this history, so it cannot diverge from it.
+    Verdict verdict =
+        SlotGroups.containsKey(state.divergence().listingGroups(), key)
+            ? Verdict.NONE
+            : hook.classifyChange(key, published, next);
+    long startBytes = leader.getEntryBytes();
+    byte[] rowKey = HashOrderedRows.encodeRowKey(key);
+    boolean verdictChanged = verdict != (row == null ? Verdict.NONE : row.verdict());
+    if (verdictChanged) {
+      leader.changeRow(
+          Table.DIVERGED_KEYS,
+          rowKey,
+          verdict == Verdict.NONE ? null : new DivergedKey(verdict, published).encodeRow());
+      state = state.withDivergence(state.divergence().addKey(key, verdict));
+    }
+    if (row == null || row.delta() || verdictChanged) {
+      leader.changeRow(
+          Table.UNDO_ROWS, rowKey, UndoRow.createRow(published, next, verdict).encodeRow());
+    }
+    long rowBytes = leader.getEntryBytes() - startBytes;
+    leader.setState(
+        state.withUndo(
+            state
+                .undo()
+                .addChange(key, current == null ? null : current.metadata(), next.metadata())));
+    leader.changeKey(key, next, delta);
+    return rowBytes;
+  }
+
+  /** Makes the unpublished changes of {@code groups} visible, all with the leader's entry. */
+  public static void publishGroups(Leader leader, long groups) {
+    PartitionState state = leader.getState();
+    long changedGroups = groups & state.undo().groups();
+    if (changedGroups != SlotGroups.NONE) {
+      requireStableGroups(leader, changedGroups, changedGroups);
+      HashOrderedRows.deleteGroups(leader, Table.UNDO_ROWS, changedGroups);
+      leader.setState(
+          state
+              .withUndo(state.undo().removeGroups(changedGroups))
+              .withDivergence(state.divergence().beginListing(changedGroups)));
+    }
+  }
+
+  /**
+   * Abandons the unpublished changes of {@code groups}. The {@link RepairFinisher} then restores
+   * their records, and reads see no difference meanwhile.
+   */
+  public static void discardGroups(Leader leader, long groups) {
+    PartitionState state = leader.getState();
+    DivergenceState divergence = state.divergence();
+    long divergedGroups = groups & divergence.groups() & ~divergence.listingGroups();
+    HashOrderedRows.deleteGroups(leader, Table.DIVERGED_KEYS, divergedGroups);
+    leader.setState(
+        state
+            .withUndo(state.undo().beginRollback(groups))
+            .withDivergence(divergence.removeGroups(divergedGroups)));
+  }
+
+  /** Returns whether a publication of {@code leader} is not applied yet. */
+  public static boolean isPublicationPending(Leader leader) {
+    return (getPendingGroups(leader) & ~leader.getState().undo().groups()) != SlotGroups.NONE;
+  }
+
+  /**
+   * Returns the groups whose first unpublished change, or whose publication, is not applied yet.
+   * Thread-safe: a transition that is applied between the two reads needs no waiting.
+   */
+  static long getPendingGroups(Leader leader) {
+    long evaluatedGroups = leader.getState().undo().groups();
+    return evaluatedGroups ^ leader.getReplica().getAppliedState().undo().groups();
+  }
+
+  private static @Nullable UndoRow findRow(Leader leader, Key key, @Nullable KeyState current) {
+    byte[] value =
+        leader.getState().mayHaveUndoRow(key, current == null ? null : current.metadata())
+            ? leader.findRow(Table.UNDO_ROWS, HashOrderedRows.encodeRowKey(key))
+            : null;
+    return value == null ? null : UndoRow.decodeRow(value);
+  }
+
+  private static void requireStableGroups(Leader leader, long transitionGroups, long groups) {
+    long busyGroups =
+        (transitionGroups & getPendingGroups(leader))
+            | (groups & leader.getState().undo().rollbackGroups());
+    if (busyGroups != SlotGroups.NONE) {
+      throw new IllegalStateException(
+          "partition=%d changes groups=%016x during their rollback or an unapplied transition"
+              .formatted(leader.getReplica().getPartition(), busyGroups));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.headwater.replication.stream;
+
+import io.headwater.binary.MalformedDataException;
+import io.headwater.record.Key;
+import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.state.HeldGroup;
+import io.headwater.replication.state.LeaderContext;
+
+/**
+ * The {@code groups} that a candidate copies from a donor, which is frozen at {@code position} of
+ * {@code history}. An equal hash only holds a group: a candidate that served copied data before its
+ * fork could lose that data to the next promotion.
+ */
+public record CopiedGroups(
+    LeaderContext context, InboundBatches batches, History history, Version position, long groups)
+    implements RepairTarget {
+  @Override
+  public Version getPosition() {
+    return position;
+  }
+
+  @Override
+  public boolean hasGap(int group) {
+    return SlotGroups.containsGroup(groups, group);
+  }
+
+  @Override
+  public Version getCommonPosition(int group) {
+    Version ownPosition =
+        context
+            .state()
+            .coverage
+            .getCompletePosition(
+                LeafRange.getSlotGroupLeaves(group).start(),
+                context.leader().getState().position());
+    return Version.min(ownPosition, context.state().history.findCommonPrefix(history));
+  }
+
+  @Override
+  public boolean containsVersion(int group, Version version) {
+    return history.containsVersion(version) && !version.isAfter(position);
+  }
+
+  @Override
+  public void requireRepairable(Key key) {
+    requireCopied(LeafRange.getSlotGroupLeaves(key.getSlotGroup()));
+  }
+
+  /** The horizon takes effect with the fork, which finds it in the {@link HeldGroup}. */
+  @Override
+  public void inheritHorizon(Version tombstoneHorizon) {}
+
+  @Override
+  public void recordEquality(LeafRange range, Version tombstoneHorizon) {
+    requireCopied(range);
+    new GroupRepairs(context)
+        .holdGroups(range.getSlotGroups(), new HeldGroup(position, tombstoneHorizon));
+    batches.requireEntry();
+  }
+
+  @Override
+  public void recordDifference(LeafRange range) {
+    requireCopied(range);
+    new GroupRepairs(context).releaseGroups(range.getSlotGroups());
+    batches.requireEntry();
+  }
+
+  private void requireCopied(LeafRange range) {
+    if ((range.getSlotGroups() & ~groups) != SlotGroups.NONE) {
+      throw new MalformedDataException(
+          "%s exceeds the copied groups=%016x".formatted(range, groups));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.headwater.replication.stream;
+
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Role;
+import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import io.headwater.replication.lostwrites.LostWriteExporter;
+import io.headwater.replication.session.InboundBatches;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
+
+/**
+ * The groups of a sink that follows a stream. An equal hash publishes a group and closes its gap.
+ */
+public record StreamedGroups(LeaderContext context, InboundBatches batches)
+    implements RepairTarget {
+  @Override
+  public Version getPosition() {
+    return context.leader().getState().position();
+  }
+
+  @Override
+  public boolean hasGap(int group) {
+    return context.state().coverage.hasGap(LeafRange.getSlotGroupLeaves(group).start());
+  }
+
+  @Override
+  public Version getCommonPosition(int group) {
+    return context
+        .state()
+        .coverage
+        .getCompletePosition(LeafRange.getSlotGroupLeaves(group).start(), getPosition());
+  }
+
+  @Override
+  public boolean containsVersion(int group, Version version) {
+    return context.state().history.containsVersion(version);
+  }
+
+  @Override
+  public void inheritHorizon(Version tombstoneHorizon) {
+    context.state().inheritHorizon(tombstoneHorizon);
+  }
+
+  @Override
+  public void recordEquality(LeafRange range, Version tombstoneHorizon) {
+    ReplicationState state = context.state();
+    if (!state.coverage.hasGap()) {
+      return;
+    }
+    batches.requireEntry();
+    inheritHorizon(tombstoneHorizon);
+    new GroupRepairs(context).publishGroups(range.getSlotGroups());
+    state.coverage.closeGap(range);
+    if (!state.coverage.hasGap()) {
+      state.seeded = true;
+      state.restorePending = false;
+      PartitionState partition = context.leader().getState();
+      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
+      finishExport();
+    }
+  }
+
+  @Override
+  public void recordDifference(LeafRange range) {
+    context.state().coverage.openGap(range, getPosition());
+    batches.requireEntry();
+  }
+
+  /** Ends a former source's export, with the current batch, once its last key is listed. */
+  public void finishExport() {
+    ReplicationState state = context.state();
+    if ((state.incidents.export != null || !state.takeover.ownEpochs.isEmpty())
+        && !state.coverage.hasGap()
+        && context.leader().getState().isSettled()) {
+      state.takeover.forgetOwnEpochs();
+      LostWriteExporter.finishExport(context);
+      batches.requireEntry();
+    }
+  }
+}
