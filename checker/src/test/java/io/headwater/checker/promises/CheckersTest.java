@@ -256,12 +256,12 @@ final class CheckersTest {
     var checker = new MonotonicSinkReads();
     var history = new HistoryBuilder("counter");
     for (int count = 1; count <= 10; count++) {
-      history.addWrite(2L * count, Action.INCREMENT, "", Integer.toString(count));
+      history.addWrite(2L * count, INCREMENT, "", Integer.toString(count));
     }
     history
         .addRead("c", 25, "10")
         .addForcedPromotion(30)
-        .addOperation("b", 40, 41, Action.INCREMENT, "", "", "6")
+        .addOperation("b", 40, 41, INCREMENT, "", "", "6")
         .addRead("c", 60, "6")
         .assertRejected(checker, "lacks part of the earlier");
     history.addResolution("c", 45, false).assertRejected(checker, "lacks part of the earlier");
@@ -271,11 +271,11 @@ final class CheckersTest {
   @Test
   void rejectsAListFromALaterSourceThatLacksAShownElement() {
     new HistoryBuilder("list")
-        .addWrite(1, Action.APPEND, "x", "1")
-        .addWrite(10, Action.APPEND, "y", "2")
+        .addWrite(1, APPEND, "x", "1")
+        .addWrite(10, APPEND, "y", "2")
         .addRead("c", 20, "x,y")
         .addForcedPromotion(30)
-        .addOperation("b", 40, 41, Action.APPEND, "z", "", "2")
+        .addOperation("b", 40, 41, APPEND, "z", "", "2")
         .addRead("c", 60, "x,z")
         .assertRejected(new MonotonicSinkReads(), "lacks part of the earlier");
   }
