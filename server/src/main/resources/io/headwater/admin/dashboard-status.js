@@ -105,7 +105,7 @@ function createSinkCard(status, name, sink, rows) {
           ["The link delivers", formatQuantity((sink.link_mbps ?? 0) * 1e6, BIT_RATES)]] : []),
         ...(sink.catch_up_seconds ? [["Current in about", formatQuantity(Math.ceil(sink.catch_up_seconds), SECONDS)]] : [])]);
   if (sink.state === "fullsync") {
-    card.append(...createProgressBar("Fullsync", sink.fullsync_progress, "of the key space is current"));
+    card.append(...createProgressBar("Fullsync", sink.fullsync_progress, "of the key space has no gap"));
   } else if (sink.replay_progress !== undefined) {
     card.append(...createProgressBar("Replay", sink.replay_progress, "of the backlog is confirmed"));
   }

@@ -4,7 +4,7 @@
 /**
  * @typedef {{start_millis: number, next_index: number, samples: Sample[]}} SampleHistory
  * @typedef {{source: boolean, state: string, version?: string, checksum?: string, record_bytes: number,
- *   complete_position: string, expires_at?: string}} KeyVersion
+ *   complete_position: string, expires_at?: string, serving: boolean}} KeyVersion
  * @typedef {{site: string, key?: KeyVersion}} KeyEntry
  */
 
@@ -17,6 +17,7 @@ const MAX_SAMPLE_COUNT = 900;
 let sampleHistory = {start_millis: 0, next_index: 0, samples: []};
 /** @type {{status: SiteStatus, time: string} | undefined} */
 let lastRefresh;
+let lookupCount = 0;
 
 /** @type {(path: string, options?: RequestInit) => Promise<any>} */
 async function fetchJson(path, options = {signal: AbortSignal.timeout(REFRESH_TIMEOUT_MILLIS)}) {
@@ -80,28 +81,36 @@ async function refreshPage() {
 /** @type {(entry: KeyEntry) => HTMLElement} */
 const createVersionRow = ({site, key}) => createRow("td", !key
   ? [site, "–", createBadge("error", "no answer")]
-  : [site, key.source ? "source" : "sink", key.state, key.version, key.checksum, key.record_bytes,
-    key.complete_position, key.expires_at].map(value => String(value ?? "–")));
+  : [site, key.source ? "source" : "sink", key.serving ? key.state : `${key.state}, not served`, key.version,
+    key.checksum, key.record_bytes, key.complete_position, key.expires_at].map(value => String(value ?? "–")));
 
-/** @type {(event: Event) => Promise<void>} */
-async function lookUpKey(event) {
-  event.preventDefault();
-  const key = /** @type {HTMLInputElement} */ (getElement("key")).value;
-  const button = /** @type {HTMLButtonElement} */ (getElement("key-button"));
-  button.disabled = true;
+/** @type {(key: string) => Promise<HTMLElement[]>} */
+async function fetchKeyResult(key) {
   try {
     const keyBase64 = btoa(Array.from(new TextEncoder().encode(key), byte => String.fromCharCode(byte)).join(""));
     /** @type {{sites: KeyEntry[]}} */
     const {sites} = await fetchJson("/v1/key/sites",
         {method: "POST", body: JSON.stringify({key_base64: keyBase64}), signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MILLIS)});
-    setChildren("key-result", createElement("p", "note", `${key} at ${formatTime(Date.now())} UTC`),
-        createElement("table", "",
-            createRow("th", ["Site", "Role", "State", "Version", "Checksum", "Bytes", "Complete position", "Expires"]),
-            ...sites.map(createVersionRow)));
+    return [createElement("p", "note", `${key} at ${formatTime(Date.now())} UTC`),
+      createElement("table", "",
+          createRow("th", ["Site", "Role", "State", "Version", "Checksum", "Bytes", "Complete position", "Expires"]),
+          ...sites.map(createVersionRow))];
   } catch (error) {
-    setChildren("key-result", createElement("p", "note", String(error)));
+    return [createElement("p", "note", String(error))];
   }
-  button.disabled = false;
+}
+
+/** @type {(event: Event) => Promise<void>} */
+async function lookUpKey(event) {
+  event.preventDefault();
+  const key = /** @type {HTMLInputElement} */ (getElement("key")).value;
+  const lookupNumber = ++lookupCount;
+  setChildren("key-result", createElement("p", "note", `Looking up ${key}…`));
+  const result = await fetchKeyResult(key);
+  // Replies can arrive out of order.
+  if (lookupNumber === lookupCount) {
+    setChildren("key-result", ...result);
+  }
 }
 
 getElement("key-form").addEventListener("submit", lookUpKey);

@@ -52,7 +52,7 @@ class DashboardTest {
     // At this rate the fullsync outlasts the timeout of the wait.
     deployment.runLocal("link", "set", "--link-mbps=0.4");
     deployment.runLocal("link", "heal");
-    browser.awaitText("article:has(progress)", "sink fullsync", "% of the key space is current");
+    browser.awaitText("article:has(progress)", "sink fullsync", "% of the key space has no gap");
   }
 
   @Test
@@ -96,6 +96,40 @@ class DashboardTest {
     deployment.runOnSite("start", SOURCE);
     browser.awaitText("#alerts", "site-a holds 100 keys of unresolved lost writes");
     browser.awaitText("#sites", "epoch 2 final");
+  }
+
+  @Test
+  void showsOnlyTheResultOfTheLastLookup() throws IOException {
+    deployment.start(1, 1, FEW_PARTITIONS);
+    new ExpectedData(deployment.getClient(SOURCE)).writeKeys(List.of("first"), 10);
+    openDashboard(SOURCE);
+    browser.callPage(
+        "evaluate",
+        """
+        const sendRequest = fetch;
+        const released = new Promise(resolve => window.releaseFirstReply = resolve);
+        window.fetch = async (url, options) => {
+          const reply = await sendRequest(url, options);
+          if (!options.body?.includes(btoa('first'))) {
+            return reply;
+          }
+          const text = await reply.text();
+          await released;
+          setTimeout(() => window.firstReplyDelivered = true);
+          return {ok: true, json: async () => JSON.parse(text)};
+        };
+        undefined;
+        """);
+    browser.callPage("fill", "#key", "first");
+    browser.callPage("press", "#key", "Enter");
+    browser.callPage("fill", "#key", "second");
+    browser.callPage("press", "#key", "Enter");
+    browser.awaitText("#key-result", "second at", "site-a source absent");
+
+    browser.callPage("evaluate", "releaseFirstReply()");
+    awaitCondition().untilAsserted(() -> assertScript("window.firstReplyDelivered === true"));
+
+    assertThat(browser.getText("#key-result")).contains("second at").doesNotContain("present");
   }
 
   @Test

@@ -249,7 +249,9 @@ public final class StatusAggregator {
         slowestPartition = partition;
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
-      repairedSum += progress.repairedFraction();
+      // Until its stream starts, a partition in a fullsync does not know its gap.
+      boolean isGapUnknown = partitionState == State.FULLSYNC && progress.repairedFraction() == 1;
+      repairedSum += isGapUnknown ? 0 : progress.repairedFraction();
       if (partitionState == State.STREAMING) {
         replayWriteCount += getPendingWrites(partition, remoteSite);
         replayLags |= progress.lagMillis() > LagForecaster.MAX_HEALTHY_LAG_MILLIS;

@@ -46,6 +46,16 @@ class StatusAggregatorTest {
   }
 
   @Test
+  void countsNoProgressInAFullsyncWhoseGapIsUnknown() {
+    JsonNode sink =
+        aggregateSink(
+            createSample(100, 0, true, 1), createSample(State.FULLSYNC, 24_000, 0, true, 1));
+
+    assertThat(sink.path("state").asText()).isEqualTo("fullsync");
+    assertThat(sink.path("fullsync_progress").doubleValue()).isEqualTo(0.5);
+  }
+
+  @Test
   void agesPartitionThatDidNotAnswer() {
     JsonNode sink = aggregateSink(createSample(100, 0, true, 1), createSample(200, 7000, false, 1));
 
