@@ -12,7 +12,6 @@ import io.headwater.replication.protocol.Statements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a forwarding packet. The packet has the identifier of the replication session, and
@@ -83,12 +82,9 @@ sealed interface ForwardMessage {
    * The source has committed the first tasks, one for each of {@code replies}.
    *
    * @param position includes their changes
-   * @param keyVersion if the sink has a gap, the version at {@code position} of the request's only
-   *     key, which is {@link Version#ZERO} without a record or tombstone; otherwise null
    * @param requiredReplyBytes see {@link ForwardedBatch#onSuccess}
    */
-  record Executed(
-      Version position, @Nullable Version keyVersion, int requiredReplyBytes, List<byte[]> replies)
+  record Executed(Version position, int requiredReplyBytes, List<byte[]> replies)
       implements ForwardMessage {
     @Override
     public List<Statement> writeTo(ByteWriter control) {
@@ -98,8 +94,7 @@ sealed interface ForwardMessage {
               .writeList(replies, (reply, writer) -> writer.writeSizedBytes(reply))
               .toByteArray();
       return List.of(
-          new Statement(
-              Statement.Kind.NAME, null, position, keyVersion, OptionalInt.empty(), payload));
+          new Statement(Statement.Kind.NAME, null, position, null, OptionalInt.empty(), payload));
     }
 
     private static Executed readFrom(ByteReader control, List<Statement> statements) {
@@ -110,7 +105,6 @@ sealed interface ForwardMessage {
       Statement statement = statements.getFirst();
       return new Executed(
           statement.version(),
-          statement.baseVersion(),
           control.readVarintAsInt(),
           new ByteReader(statement.payload()).readList(ByteReader::readSizedBytes));
     }

@@ -8,11 +8,9 @@ import io.headwater.keyspace.Operation;
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
 import io.headwater.runtime.HeapBudget;
-import io.headwater.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -69,22 +67,20 @@ final class RequestReceiver {
                 log.recordReply(reply);
               });
         };
-    Key firstKey = request.keys().getFirst();
-    boolean hasGap = view.hasGap(site, firstKey);
     // A refusal is better than the unknown outcome of a write that the sink does not show in time.
-    // In a gap, the sink stages a write of several keys, which any script can be.
-    if (view.getStreamDelayMillis(site) > context.timeout().toMillis() / 2
-        || (hasGap
-            && (request.keys().size() > 1
-                || request.containsScript()
-                || isAwaitingRepair(site, firstKey)))) {
+    Key firstKey = request.keys().getFirst();
+    if (view.getStreamDelayMillis(site) > context.timeout().toMillis() / 2) {
       replySender.accept(new ForwardMessage.Failed(Failure.SINK_BEHIND));
+    } else if (view.hasGap(site, firstKey)) {
+      boolean imminent = view.prioritizeRepair(site, firstKey);
+      replySender.accept(
+          new ForwardMessage.Failed(imminent ? Failure.SLOT_REPAIRING : Failure.SINK_BEHIND));
     } else {
       context
           .service()
           .submitWrites(
               packet.partition(),
-              List.of(new ForwardedOperation(request, taskFactory, hasGap, replySender)));
+              List.of(new ForwardedOperation(request, taskFactory, replySender)));
     }
   }
 
@@ -108,10 +104,7 @@ final class RequestReceiver {
     Version applied = replica.getAppliedState().position();
     while (!committedOperations.isEmpty()
         && !committedOperations.element().position.isAfter(applied)) {
-      ForwardedOperation operation = committedOperations.element();
-      operation.sendResult(
-          applied, operation.hasGap ? readKeyVersion(operation.getKeys().getFirst()) : null);
-      committedOperations.remove();
+      committedOperations.remove().sendResult(applied);
     }
   }
 
@@ -119,17 +112,7 @@ final class RequestReceiver {
   void closeReceiver() {
     closed = true;
     logMemory.closeAccount();
-    committedOperations.forEach(operation -> operation.sendResult(operation.position, null));
-  }
-
-  /** Also returns true if the read finds damage, so that the request's memory is released. */
-  private boolean isAwaitingRepair(String site, Key key) {
-    try {
-      return view.isAwaitingRepair(site, key);
-    } catch (DamagedDataException damage) {
-      replica.reportDamage(String.valueOf(damage.getMessage()));
-      return true;
-    }
+    committedOperations.forEach(operation -> operation.sendResult(operation.position));
   }
 
   /** Returns null unless the session of {@code packet} is current or has had recent requests. */
@@ -155,22 +138,16 @@ final class RequestReceiver {
 
   private void finishOperation(ForwardedOperation operation) {
     if (closed) {
-      operation.sendResult(operation.position, null);
+      operation.sendResult(operation.position);
     } else {
       committedOperations.add(operation);
       view.getLeader().runTask(this::replyToAppliedOperations);
     }
   }
 
-  private Version readKeyVersion(Key key) {
-    KeyMetadata metadata = replica.getStore().getMetadata(key);
-    return metadata == null ? Version.ZERO : metadata.version();
-  }
-
   private final class ForwardedOperation implements Operation {
     private final ForwardMessage.Request request;
     private final Function<Arguments, Task> taskFactory;
-    private final boolean hasGap;
     private final Consumer<ForwardMessage> replySender;
 
     private final long receivedNanos = context.clock().getNanoTime();
@@ -191,11 +168,9 @@ final class RequestReceiver {
     ForwardedOperation(
         ForwardMessage.Request request,
         Function<Arguments, Task> taskFactory,
-        boolean hasGap,
         Consumer<ForwardMessage> replySender) {
       this.request = request;
       this.taskFactory = taskFactory;
-      this.hasGap = hasGap;
       this.replySender = replySender;
     }
 
@@ -248,7 +223,7 @@ final class RequestReceiver {
       replica.getScheduler().execute(() -> replySender.accept(failed));
     }
 
-    private void sendResult(Version replyPosition, @Nullable Version keyVersion) {
+    private void sendResult(Version replyPosition) {
       if (expired) {
         replySender.accept(new ForwardMessage.Failed(Failure.OVERLOADED));
         return;
@@ -256,8 +231,7 @@ final class RequestReceiver {
       replySender.accept(
           encodedReplies == null
               ? new ForwardMessage.BaseChanged()
-              : new ForwardMessage.Executed(
-                  replyPosition, keyVersion, requiredReplyBytes, encodedReplies));
+              : new ForwardMessage.Executed(replyPosition, requiredReplyBytes, encodedReplies));
     }
   }
 }

@@ -4,9 +4,10 @@ import io.headwater.command.TaskBatch;
 import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
+import io.headwater.partition.PartitionState;
+import io.headwater.partition.Quarantine;
 import io.headwater.partition.Replica;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * At a sink's leader, the forwarded batches from their encoding until the sink has applied them.
@@ -40,11 +40,7 @@ final class RequestSender {
    * A batch that the source has committed; the fields are those of {@link ForwardMessage.Executed}.
    */
   private record UnappliedRequest(
-      SentRequest sent,
-      Version position,
-      @Nullable Version keyVersion,
-      int executedCount,
-      int requiredReplyBytes) {}
+      SentRequest sent, Version position, int executedCount, int requiredReplyBytes) {}
 
   private final ForwardingContext context;
   private final LeaderView view;
@@ -84,7 +80,6 @@ final class RequestSender {
             new UnappliedRequest(
                 sent,
                 executed.position(),
-                executed.keyVersion(),
                 executed.replies().size(),
                 executed.requiredReplyBytes()));
         if (tryFinishRequest(unappliedRequests.getLast())) {
@@ -145,6 +140,8 @@ final class RequestSender {
         unsentRequests.remove().batch.onFailure(Failure.UNAVAILABLE);
       } else if (!replica.isServing()) {
         unsentRequests.remove().batch.onFailure(Failure.LOADING);
+      } else if (isQuarantined(unsentRequests.element().batch)) {
+        unsentRequests.remove().batch.onFailure(Failure.DIVERGED);
       } else if (session == null || link == null) {
         unsentRequests
             .remove()
@@ -192,8 +189,14 @@ final class RequestSender {
 
   private boolean tryFinishRequest(UnappliedRequest request) {
     ForwardedBatch batch = request.sent.batch;
-    if (request.executedCount == 0 || isApplied(request)) {
-      batch.onSuccess(request.executedCount, request.requiredReplyBytes, request.position);
+    Key key = batch.getTasks().getKeys().getFirst();
+    if (request.executedCount == 0 || view.isComplete(key, request.position)) {
+      // A repair that was published since the request left may have quarantined its key.
+      if (request.executedCount > 0 && isQuarantined(batch)) {
+        batch.onFailure(Failure.UNREPLICATED);
+      } else {
+        batch.onSuccess(request.executedCount, request.requiredReplyBytes, request.position);
+      }
       return true;
     }
     boolean failed =
@@ -205,24 +208,14 @@ final class RequestSender {
     return failed;
   }
 
-  /**
-   * Returns whether reads at this site see the keys of {@code request} at its position or later.
-   */
-  private boolean isApplied(UnappliedRequest request) {
-    Key key = request.sent.batch.getTasks().getKeys().getFirst();
-    if (view.isComplete(key, request.position)) {
-      return true;
-    }
-    if (request.keyVersion == null || !view.hasReached(request.position)) {
-      return false;
-    }
-    KeyMetadata visible = replica.getStore().getMetadata(key);
-    if (request.keyVersion.equals(Version.ZERO) && (visible == null || visible.isTombstone())) {
-      return true;
-    }
-    return visible != null
-        && (visible.version().equals(request.keyVersion)
-            || visible.version().isAfter(request.position));
+  /** Returns whether a reply of the source to {@code batch} could reveal a quarantined key. */
+  private boolean isQuarantined(ForwardedBatch batch) {
+    TaskBatch tasks = batch.getTasks();
+    PartitionState state = replica.getAppliedState();
+    return tasks.containsScript()
+        ? Quarantine.containsSlot(replica.getStore(), state, tasks.getKeys().getFirst())
+        : tasks.getKeys().stream()
+            .anyMatch(key -> Quarantine.containsKey(replica.getStore(), state, key));
   }
 
   private boolean hasTimedOut(SentRequest sent, boolean linkLost) {

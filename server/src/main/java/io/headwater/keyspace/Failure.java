@@ -35,7 +35,9 @@ public enum Failure {
   /** The source has restarted or resumed, and waits for its sinks' answers until a timeout. */
   AWAITING_SINKS,
   /** A key is quarantined, because its record may precede what this site has served. */
-  DIVERGED;
+  DIVERGED,
+  /** The source refused a forwarded write, whose slot is being repaired or will be next. */
+  SLOT_REPAIRING;
 
   /** Returns whether the operation may have taken effect, or still may. */
   public boolean isOutcomeUnknown() {

@@ -2,13 +2,13 @@ package io.headwater.replication;
 
 import io.headwater.partition.Leader;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.StreamSender;
 import java.util.Arrays;
 import java.util.Set;
@@ -97,14 +97,10 @@ public final class LeaderView {
     return stream == null || stream.getGaps().getCoverage().hasGap(key.getLeaf());
   }
 
-  /**
-   * At the source, returns whether the stream to {@code site} would omit a change of {@code key}.
-   */
-  public boolean isAwaitingRepair(String site, Key key) {
+  /** At the source, calls {@link GapTracker#prioritizeGroup} for the slot group of {@code key}. */
+  public boolean prioritizeRepair(String site, Key key) {
     StreamSender stream = findStream(site);
-    KeyMetadata metadata = context.leader().getKeyMetadata(key);
-    return stream == null
-        || (metadata != null && stream.getGaps().isAwaitingRepair(key, metadata.version()));
+    return stream != null && stream.getGaps().prioritizeGroup(key.getSlotGroup());
   }
 
   /**

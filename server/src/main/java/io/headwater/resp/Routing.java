@@ -95,7 +95,7 @@ final class Routing {
       case SOURCE_UNAVAILABLE, SOURCE_UNREACHABLE ->
           "TRYAGAIN The write did not take effect: the source is unavailable."
               + formatSource(server);
-      case SINK_BEHIND, SINK_FAR_BEHIND ->
+      case SINK_BEHIND, SINK_FAR_BEHIND, SLOT_REPAIRING ->
           "TRYAGAIN The write did not take effect: this sink is catching up."
               + formatSource(server);
       case UNANSWERED ->

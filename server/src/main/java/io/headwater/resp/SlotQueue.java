@@ -301,8 +301,9 @@ final class SlotQueue {
       retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
       retryTasks = null;
     }
-    if ((failure == Failure.DISK_FULL || failure == Failure.DIVERGED)
-        && batch.tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1) {
+    if ((failure == Failure.DIVERGED && batch.tasks.size() > 1)
+        || (failure == Failure.DISK_FULL
+            && batch.tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1)) {
       for (RoutedTask routed : batch.tasks) {
         routed.isolated = true;
         scheduleRetry(routed, null);
@@ -338,6 +339,7 @@ final class SlotQueue {
           OVERLOADED,
           LOADING,
           SOURCE_UNAVAILABLE,
+          SLOT_REPAIRING,
           SINK_BEHIND ->
           false;
       case READ_ONLY -> !connection.server.limits.forwardWrites();

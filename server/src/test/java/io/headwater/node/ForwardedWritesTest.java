@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -227,19 +228,65 @@ class ForwardedWritesTest {
   }
 
   @Test
-  void sinkInFullsyncWritesOnlyKeysThatItCanShowAtOnce() {
+  void sinkInFullsyncRefusesTheWritesOfUnrepairedSlots() {
+    cutSinkAndWriteAllGroups();
+    sites.hosts.get("a-1").process.stopBackgroundTasks();
+    healSink();
+
+    assertThat(forwardCommands("b", "INCR {t}n")).isEqualTo("SLOT_REPAIRING");
+    assertThat(forwardCommands("b", "APPEND {t}changed x")).isEqualTo("SLOT_REPAIRING");
+    assertThat(forwardCommands("b", "INCR {u}n")).isEqualTo("SINK_FAR_BEHIND");
+    assertThat(readStoredValue("a", "{t}changed")).isEqualTo("{t}changed");
+    assertThat(readStoredValue("a", "{t}n")).isNull();
+    assertThat(readStoredValue("a", "{u}n")).isNull();
+  }
+
+  @Test
+  void slotOfAForwardedWriteIsRepairedFirst() {
+    cutSinkAndWriteAllGroups();
+    sites.network.setBottleneck("a-1", "b-1", new SimulatedBottleneck(sites.simulator, 500_000));
+    healSink();
+    String key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "counter" + index)
+            .filter(name -> new Key(name.getBytes(ISO_8859_1)).getSlotGroup() == 63)
+            .findFirst()
+            .orElseThrow();
+
+    String reply;
+    do {
+      sites.simulator.runFor(Duration.ofMillis(50));
+      reply = forwardCommands("b", "INCR " + key);
+    } while (reply.equals("SLOT_REPAIRING") || reply.equals("SINK_FAR_BEHIND"));
+
+    assertThat(reply).isEqualTo(":1");
+    assertThat(readStoredValue("b", key)).isEqualTo("1");
+    assertThat(getStore("b").getKeyCount()).isLessThan(getStore("a").getKeyCount() / 2);
+  }
+
+  /** Writes so many keys that fullsync lists few slot groups at a time. */
+  private void cutSinkAndWriteAllGroups() {
     sites = new CoreDeployment(8, List.of("a", "b"), 1, 1, "queue_max_bytes = \"1MiB\"");
     sites.waitUntilReady();
     sites.waitUntilStreaming("a-1");
     sites.cutSite("b");
     sites.writeKey("a-1", "{t}changed");
-    for (int index = 0; index < 200; index++) {
-      sites.awaitResult(
-          sites.submitRecord(
-              "a-1", "key" + index, ("\0" + createRandomText(50_000)).getBytes(ISO_8859_1)));
+    for (int tag = 0; tag < 400; tag++) {
+      String prefix = "{" + tag + "}";
+      List<String> names = IntStream.range(0, 100).mapToObj(index -> prefix + index).toList();
+      Consumer<Keyspace> write =
+          keyspace ->
+              names.forEach(
+                  name ->
+                      keyspace.putRecord(
+                          new Key(name.getBytes(ISO_8859_1)),
+                          ("\0" + createRandomText(100)).getBytes(ISO_8859_1)));
+      sites.awaitResult(sites.submitOperation("a-1", names, true, write));
     }
     sites.simulator.runFor(Duration.ofSeconds(5));
-    sites.hosts.get("a-1").process.stopBackgroundTasks();
+  }
+
+  private void healSink() {
     sites.network.healAll();
     sites.waitForStatus(
         "b-1", status -> status.upstream().state() == ReplicationStatus.State.FULLSYNC);
@@ -247,17 +294,6 @@ class ForwardedWritesTest {
     sites.simulator.runUntil(
         () -> findLeader("b").findPartition(0).findLeaderView().findLiveSession() != null,
         CoreDeployment.TIMEOUT);
-
-    assertThat(forwardCommands("b", "INCR {t}n")).isEqualTo(":1");
-    assertThat(readStoredValue("b", "{t}n")).isEqualTo("1");
-    assertThat(forwardCommands("b", "DEL {t}absent")).isEqualTo(":0");
-    assertThat(forwardCommands("b", "APPEND {t}changed x")).isEqualTo("SINK_FAR_BEHIND");
-    assertThat(forwardCommands("b", "MSET {t}n 5 {t}m 5")).isEqualTo("SINK_FAR_BEHIND");
-    var script = new ForwardedCommands("INCR {t}n");
-    script.containsScript = true;
-    assertThat(sites.awaitResult(submitBatch("b", script))).isEqualTo("SINK_FAR_BEHIND");
-    assertThat(readStoredValue("a", "{t}changed")).isEqualTo("{t}changed");
-    assertThat(readStoredValue("a", "{t}n")).isEqualTo("1");
   }
 
   @Test

@@ -225,6 +225,10 @@ public final class Fullsync {
   }
 
   private int findWaitingSlotGroup() {
+    int priorityGroup = gaps.findPriorityGroup();
+    if (priorityGroup >= 0) {
+      return priorityGroup;
+    }
     for (int offset = 0; offset < Key.SLOT_GROUP_COUNT; offset++) {
       int slotGroup = (nextSlotGroup + offset) % Key.SLOT_GROUP_COUNT;
       if (gaps.isWaiting(slotGroup)) {

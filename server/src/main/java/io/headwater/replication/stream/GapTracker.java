@@ -7,6 +7,8 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,7 @@ public final class GapTracker {
   /** By the distance of their version from {@link #skippedThrough}. */
   private BitSet withheldChanges = new BitSet();
 
+  private final SequencedSet<Integer> priorityGroups = new LinkedHashSet<>();
   private Version skippedThrough;
   private Version lastSkipStart = Version.ZERO;
 
@@ -136,6 +139,21 @@ public final class GapTracker {
   public boolean isWaiting(int slotGroup) {
     return activeRanges[slotGroup] == null
         && coverage.hasGap(LeafRange.getSlotGroupLeaves(slotGroup).start());
+  }
+
+  /**
+   * Makes fullsync repair {@code slotGroup} before the groups that no client waits for. Returns
+   * whether its repair is running or is the next to start.
+   */
+  public boolean prioritizeGroup(int slotGroup) {
+    priorityGroups.add(slotGroup);
+    return findPriorityGroup() == slotGroup || !isWaiting(slotGroup);
+  }
+
+  /** Returns the waiting group that was prioritized first, or -1. */
+  public int findPriorityGroup() {
+    priorityGroups.removeIf(group -> !isWaiting(group));
+    return priorityGroups.isEmpty() ? -1 : priorityGroups.getFirst();
   }
 
   public ActiveRange activateRange(LeafRange leaves, Version completePosition, RangePhase phase) {
