@@ -4,7 +4,6 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -26,13 +25,12 @@ final class CopySession implements InboundPipeline.Handler {
   private final InboundPipeline pipeline;
 
   /**
-   * Receives the slot groups in the mask {@code groups}, which the donor has at {@code position} of
-   * {@code history}. {@code onClosed} runs if the session resets itself.
+   * Receives the slot groups in the mask {@code groups}, which the donor has at {@code position}.
+   * {@code onClosed} runs if the session resets itself.
    */
   CopySession(
       LeaderContext context,
       SessionChannel channel,
-      History history,
       Version position,
       long groups,
       Runnable onClosed) {
@@ -41,7 +39,7 @@ final class CopySession implements InboundPipeline.Handler {
     this.onClosed = onClosed;
     var scope = new SessionScope(context);
     var batches = new InboundBatches(scope);
-    var target = new CopiedGroups(context, batches, history, position, groups);
+    var target = new CopiedGroups(context, batches, position, groups);
     this.pipeline = new InboundPipeline(context, channel, scope, batches, target, this);
     pipeline.replaceDivergentTombstones();
   }
@@ -75,7 +73,7 @@ final class CopySession implements InboundPipeline.Handler {
 
   @Override
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
-    return () -> new SinkMessage.Ack(endOffset, position, Version.ZERO, 0, false, 0, 0);
+    return () -> new SinkMessage.Ack(endOffset, position, Version.ZERO, 0, false, 0, 0, false);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.PartitionState;
+import io.headwater.partition.Quarantine;
 import io.headwater.partition.Role;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
@@ -16,6 +17,8 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.GroupRepairs;
+import io.headwater.replication.takeover.LossWindows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,44 +65,35 @@ final class InboundHandshake {
    */
   void evaluateOpen(SourceMessage.Open received) {
     open = received;
-
     batches.requireEntry();
     batches.runAfterCommit(
         () -> {
-          if (reset) {
-            hello =
-                new SinkMessage.Hello(
-                    context.createRandomId(),
-                    List.of(),
-                    // The sink may have belonged to another deployment.
-                    List.of(),
-                    History.EMPTY,
-                    Version.ZERO,
-                    new Coverage(),
-                    0,
-                    InflatedDeltas.DEFLATER_FINGERPRINT,
-                    scope.getHeapShareBytes(),
-                    /* continuous= */ false,
-
-                    /* epochKnownToSource= */ false);
-          } else {
-
-            hello =
-                new SinkMessage.Hello(
-                    context.createRandomId(),
-                    List.of(),
-                    List.copyOf(state.takeover.unfencedSinceMillis.keySet()),
-                    state.history,
-                    context.getAppliedState().position(),
-                    state.coverage.createCopy(),
-                    state.sink.runId,
-                    InflatedDeltas.DEFLATER_FINGERPRINT,
-                    scope.getHeapShareBytes(),
-                    state.takeover.continuous,
-                    state.isLastEpochKnownTo(state.sourceSite, state.epoch));
-          }
+          hello = createHello(received.history());
           channel.sendMessage(hello);
         });
+  }
+
+  private SinkMessage.Hello createHello(History sourceHistory) {
+    History merged = reset ? sourceHistory : mergeHistory(sourceHistory);
+    return new SinkMessage.Hello(
+        context.createRandomId(),
+        reset ? Version.ZERO : context.getAppliedState().position(),
+        reset
+            ? new Coverage()
+            : context.getPositions().computeCoverage(merged, _ -> merged.getHead()),
+        reset ? 0 : state.sink.runId,
+        merged.periods(),
+        InflatedDeltas.DEFLATER_FINGERPRINT,
+        scope.getHeapShareBytes());
+  }
+
+  /**
+   * Returns the union of both histories, with the source's head and the losses that this sink
+   * proves.
+   */
+  private History mergeHistory(History sourceHistory) {
+    return LossWindows.recordPositions(
+        sourceHistory.mergeHistory(state.history), context.getPositions()::getPosition);
   }
 
   void evaluateStart(SourceMessage.Start start) {
@@ -108,40 +102,37 @@ final class InboundHandshake {
         || start.nonce() != hello.nonce()
         || hello.position().isAfter(start.position())
         || (start.position().epoch() != state.epoch
-            && !(start.position().equals(hello.position())
-                && hello.isCompleteIn(open.history())))) {
+            && !(start.position().equals(hello.position()) && hello.isComplete()))) {
       throw new MalformedDataException(
           "Start at position=" + start.position() + " does not answer this session's Hello");
     }
-    LostWriteExporter.beginExport(context, open.history());
-    PartitionState partition = context.leader().getState();
     if (reset) {
-      state.sink.resetId = open.resetId();
-      state.seeded = false;
-      state.sink.completeThroughMillis = 0;
-      state.agreementMillis = 0;
-      state.sink.confirmedSequence = 0;
-      state.takeover.continuous = false;
-      state.inheritedHorizon = start.position();
-
-      role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
+      discardData(open);
+    } else {
+      History ownHistory = state.history;
+      History merged = mergeHistory(open.history());
+      context.getPositions().followLineages(merged, _ -> merged.getHead());
+      LostWriteExporter.beginExport(context, ownHistory);
     }
-    state.takeover.continuous |= start.firstStream() && state.history.isEmpty();
-    Version shared =
-        Version.min(partition.position(), state.history.findCommonPrefix(open.history()));
-
-    state.sink.divergentChangeCount =
-        state.getDivergentChangeCount()
-            + Math.max(0, partition.position().sequence() - shared.sequence());
-    hello.openStartGap(state.coverage, open.history(), start.position());
-    state.history = open.history();
+    hello.openStartGap(state.coverage, start.position());
     state.sink.runId = start.runId();
-
-    context
-        .leader()
-        .setState(partition.withRole(reset ? Role.REJOINING : partition.role(), start.position()));
-
+    state.takeover.formerSinks = List.of();
+    PartitionState partition = context.leader().getState();
+    // A former source that has lost no write needs no repair.
+    Role nextRole = reset ? Role.REJOINING : state.coverage.hasGap() ? partition.role() : Role.SINK;
+    context.leader().setState(partition.withRole(nextRole, start.position()));
     started = true;
     batches.requireEntry();
+  }
+
+  /** Makes the partition a learner that fullsync overwrites in place, and that lists nothing. */
+  private void discardData(SourceMessage.Open resettingOpen) {
+    new GroupRepairs(context).discardChanges();
+    Quarantine.releaseAllKeys(context.leader());
+    state.incidents.closeCurrentIncident();
+    state.discardPositions();
+    state.history = resettingOpen.history();
+    state.sink.resetId = resettingOpen.resetId();
+    role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
   }
 }

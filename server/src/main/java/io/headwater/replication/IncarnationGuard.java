@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.partition.ServingGuard;
 import io.headwater.record.Epochs;
+import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.wal.GroupLog;
@@ -31,16 +32,16 @@ final class IncarnationGuard implements ServingGuard {
   public boolean admitState(int incarnation, byte[] replicationState) {
     if (incarnation == GroupLog.NO_INCARNATION) {
       if (initialEpoch == Epochs.NONE) {
-        initialEpoch = ReplicationState.decodeState(replicationState).epoch;
+        initialEpoch = ReplicationStateReader.decodeState(replicationState).epoch;
       }
       return served.getIncarnations(partition).size() < 2;
     }
-    long epoch = ReplicationState.decodeEpoch(replicationState);
+    long epoch = ReplicationStateReader.decodeEpoch(replicationState);
     if (incarnation != admittedIncarnation || epoch != admittedEpoch) {
       List<Integer> incarnations = served.getIncarnations(partition);
       if (incarnations.contains(incarnation)
           && incarnations.getLast() != incarnation
-          && !hasCaughtUp(ReplicationState.decodeState(replicationState))) {
+          && !hasCaughtUp(ReplicationStateReader.decodeState(replicationState))) {
         return false;
       }
       served.recordIncarnation(partition, incarnation, epoch);

@@ -5,8 +5,8 @@ import io.headwater.partition.Role;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
+import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ public record KeyVersion(
         live == null || live.expiryMillis() == Records.NO_EXPIRY
             ? null
             : Instant.ofEpochMilli(live.expiryMillis()),
-        ReplicationState.decodeState(replica.getAppliedReplicationState())
+        ReplicationStateReader.decodeState(replica.getAppliedReplicationState())
             .coverage
             .getCompletePosition(key.getLeaf(), context.getAppliedState().position())
             .toString(),

@@ -3,6 +3,7 @@ package io.headwater.replication;
 import io.headwater.partition.Leader;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -13,6 +14,7 @@ import io.headwater.replication.stream.StreamSender;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +34,13 @@ public final class LeaderView {
   public record Session(String remoteSite, long sessionId) {}
 
   private final LeaderContext context;
-  private final Supplier<@Nullable SiteRole> role;
+  private final Supplier<SiteRole> role;
   private @Nullable Listener listener;
   private byte @Nullable [] encodedAppliedState;
   private @Nullable ReplicationState appliedState;
   private volatile @Nullable Watermark completeThrough;
 
-  LeaderView(LeaderContext context, Supplier<@Nullable SiteRole> role) {
+  LeaderView(LeaderContext context, Supplier<SiteRole> role) {
     this.context = context;
     this.role = role;
   }
@@ -148,11 +150,14 @@ public final class LeaderView {
       return Set.of();
     }
     return switch (role.get()) {
-      case null -> Set.of();
+      case PendingRole _, CandidateRole _ -> Set.of();
       // A sink may have followed another site since it confirmed a position of an earlier epoch.
       case SourceRole _ ->
           SinkSets.listCompleteSinks(
-              context.state(), Version.max(position, new Version(context.state().epoch, 0)));
+                  context.state(), Version.max(position, new Version(context.state().epoch, 0)))
+              .stream()
+              .filter(context.getDirective()::isMember)
+              .collect(Collectors.toUnmodifiableSet());
       case SinkRole sink -> {
         String localSite = context.getConfig().siteName();
         Set<String> sinkNames = SinkSets.listSinks(context.getDirective(), localSite);
@@ -195,7 +200,7 @@ public final class LeaderView {
   private ReplicationState getAppliedState() {
     byte[] encoded = context.getReplica().getAppliedReplicationState();
     if (appliedState == null || !Arrays.equals(encoded, encodedAppliedState)) {
-      appliedState = ReplicationState.decodeState(encoded);
+      appliedState = ReplicationStateReader.decodeState(encoded);
     }
     encodedAppliedState = encoded;
     return appliedState;

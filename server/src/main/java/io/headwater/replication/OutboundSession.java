@@ -2,17 +2,15 @@ package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
-import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.takeover.LossWindows;
@@ -35,7 +33,6 @@ final class OutboundSession {
   private final StreamLiveness liveness;
 
   private SinkMessage.@Nullable Hello hello;
-  private boolean helloAnswered;
 
   private @Nullable StreamSender stream;
   private @Nullable Fullsync fullsync;
@@ -50,7 +47,7 @@ final class OutboundSession {
   private long probeMillis = -1;
   private Duration handshakeHeartbeatInterval = FIRST_HANDSHAKE_HEARTBEAT_INTERVAL;
 
-  OutboundSession(LeaderContext context, SinkTracker sink, EpochClaim claim, long resetId) {
+  OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
     this.context = context;
     this.sink = sink;
     this.resetId = resetId;
@@ -63,7 +60,7 @@ final class OutboundSession {
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
 
-    window.sendMessage(new SourceMessage.Open(claim, context.state().history, resetId));
+    window.sendMessage(new SourceMessage.Open(context.state().history, resetId));
   }
 
   long getSessionId() {
@@ -139,8 +136,6 @@ final class OutboundSession {
     }
     if (hello == null) {
       sendHandshakeHeartbeat();
-    } else if (!helloAnswered) {
-      answerHello(hello);
 
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
@@ -164,10 +159,12 @@ final class OutboundSession {
    * Returns the receiver of a position that holds every write acknowledged before the sink's latest
    * probe.
    */
-  Consumer<Version> prepareMark() {
+  Consumer<Version> prepareMark(SourceTime time) {
     StreamSender current = stream;
     long probe = probeMillis;
-    return current == null || probe < 0 ? _ -> {} : position -> current.addMark(position, probe);
+    return current == null || probe < 0
+        ? _ -> {}
+        : position -> current.addMark(position, probe, time);
   }
 
   void receiveMessage(Packet packet, SinkMessage message) {
@@ -207,48 +204,16 @@ final class OutboundSession {
   }
 
   private void receiveRefusal(SinkMessage.Refuse refuse) {
-    if (resetId != 0 && refuse.epoch() != Epochs.NONE) {
-      // The site rejects this claim, and raises its epoch above it only if it is still the source.
-      // All partitions derive the same claim, so that happens once.
-      long epoch =
-          Epochs.getHighestEpoch(Epochs.getNumber(Math.max(context.state().epoch, refuse.epoch())));
-      context
-          .site()
-          .claimListener()
-          .accept(EpochClaim.createFollowed(epoch, context.getConfig().siteName()));
-    }
-    if (refuse.epoch() != Epochs.NONE) {
-      // It holds the data of another deployment, or is about to discard its own.
-      sink.checkForLostData(Version.ZERO);
-    }
+    sink.checkForLostData(Version.ZERO);
     sink.refuseSession(refuse.cause());
-    if (refuse.abstains()) {
-      sink.recordAbstention();
-    }
   }
 
   private void receiveHello(SinkMessage.Hello received) {
     hello = received;
     sink.recordHello(received);
     LossWindows.recordHello(context, sink.getName(), received);
-    answerHello(received);
-  }
 
-  /** The sink gets no change until the site's metadata has recorded that it follows this epoch. */
-  private void answerHello(SinkMessage.Hello received) {
-    ReplicationState state = context.state();
-    EpochClaim claim = context.findClaim();
-    if (claim == null || !claim.isFollowed()) {
-      context
-          .site()
-          .claimListener()
-          .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
-      return;
-    }
-
-    helloAnswered = true;
-    boolean unknownPosition =
-        !sink.checkPosition(received.runId(), received.position(), received.epochKnownToSource());
+    boolean unknownPosition = !sink.checkPosition(received.runId(), received.position());
     boolean aheadOfSource = sink.getRecord().aheadOfSource;
     if (unknownPosition && !aheadOfSource) {
       sink.refuseSession(
@@ -268,8 +233,7 @@ final class OutboundSession {
 
   private void beginStream(SinkMessage.Hello received) {
     long runId = context.createRandomId();
-    boolean firstStream =
-        sink.getRecord().newMember && LossWindows.hasFencedAllSites(context.state());
+
     sink.getRecord().beginRun(received.runId(), runId);
     if (context.state().takeover.isOwnEpoch(received.position().epoch())) {
       // A sink that later loses entries may return to a run that is no longer listed.
@@ -285,10 +249,9 @@ final class OutboundSession {
               Version start = replays ? received.position() : context.getAppliedState().position();
               sink.countOverflow();
 
-              received.openStartGap(received.coverage(), context.state().history, start);
+              received.openStartGap(received.coverage(), start);
               startOffset =
-                  window.sendMessage(
-                      new SourceMessage.Start(received.nonce(), runId, start, firstStream));
+                  window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
 
               stream = new StreamSender(context, window, sink.getRecord(), start, received);
               fullsync = new Fullsync(context, window, stream, sink.getRequests());
@@ -299,8 +262,7 @@ final class OutboundSession {
   private boolean isInQueue(SinkMessage.Hello received) {
     Version position = received.position();
     return !context.leader().getState().queueStart().position().isAfter(position)
-        && (position.epoch() == context.state().epoch
-            || received.isCompleteIn(context.state().history));
+        && (position.epoch() == context.state().epoch || received.isComplete());
   }
 
   private void receiveAck(SinkMessage.Ack ack) {
@@ -312,7 +274,7 @@ final class OutboundSession {
       if (resetId != 0) {
         sink.getRecord().resetId = resetId;
       }
-      sink.recordAck(ack, window.getConfirmedSendMillis());
+      sink.recordAck(ack);
       stream.resumeStream();
       fullsync.advanceFullsync();
     }

@@ -9,15 +9,19 @@ import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.takeover.ForkProgress;
+import io.headwater.replication.takeover.PartitionAnswer;
+import io.headwater.replication.takeover.PromotionRequest;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +55,12 @@ public final class ReplicatedPartition implements ReplicationControl {
                         || replicaContext.diskFull().getAsBoolean()
                     ? 0
                     : replicationContext.config().get().queueMaxBytes(),
-            ReplicationState.FORMAT,
+            ReplicationStateReader.FORMAT,
             new IncarnationGuard(
                 partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
             state ->
                 RestartBarrier.getStatus(
-                    ReplicationState.decodeState(state), startMillis, replicaContext.clock()),
+                    ReplicationStateReader.decodeState(state), startMillis, replicaContext.clock()),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(
@@ -112,12 +116,34 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ReplicationStatus> getStatus() {
-    return submitRequest((leading, result) -> leading.reportStatus(result));
+    return submitRequest((leading, result) -> leading.getStatusReporter().reportStatus(result));
   }
 
   @Override
   public CompletableFuture<TakeoverStatus> getTakeoverStatus() {
-    return submitRequest((leading, result) -> result.complete(leading.getTakeoverStatus()));
+    return submitRequest(
+        (leading, result) -> result.complete(leading.getStatusReporter().getTakeoverStatus()));
+  }
+
+  @Override
+  public CompletableFuture<PartitionAnswer> probePartition() {
+    return submitRequest(PartitionReplicator::probePartition);
+  }
+
+  @Override
+  public CompletableFuture<PartitionAnswer> promiseEpoch(long epoch) {
+    return submitRequest((leading, result) -> leading.promiseEpoch(epoch, result));
+  }
+
+  @Override
+  public CompletableFuture<ForkProgress> forkEpoch(
+      PromotionRequest request, Map<String, PartitionAnswer> answers) {
+    return submitRequest((leading, result) -> leading.forkEpoch(request, answers, result));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> admitLearner(long epoch) {
+    return submitRequest((leading, result) -> leading.admitLearner(epoch, result));
   }
 
   @Override

@@ -8,7 +8,12 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.takeover.DonorSelection;
+import io.headwater.replication.takeover.ForkProgress;
+import io.headwater.replication.takeover.PartitionAnswer;
+import io.headwater.replication.takeover.PromotionRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,6 +36,32 @@ public interface ReplicationControl {
   CompletableFuture<ReplicationStatus> getStatus();
 
   CompletableFuture<TakeoverStatus> getTakeoverStatus();
+
+  /** Returns what the partition would answer to a promise now, and changes nothing. */
+  CompletableFuture<PartitionAnswer> probePartition();
+
+  /**
+   * Waits for a directive with at least {@code epoch}, and answers once the partition has durably
+   * promised that. Unless it is a source that raises its epoch, its positions then stay until the
+   * candidate has forked.
+   */
+  CompletableFuture<PartitionAnswer> promiseEpoch(long epoch);
+
+  /**
+   * At the candidate, starts or continues the catch-up from the most advanced of {@code answers},
+   * after which the partition forks. Repeat it until it has, because a new leader does not know the
+   * answers. Fails with the message of a {@link DonorSelection.Refusal}.
+   *
+   * @param answers by site, the results of {@link #promiseEpoch} for this partition
+   */
+  CompletableFuture<ForkProgress> forkEpoch(
+      PromotionRequest request, Map<String, PartitionAnswer> answers);
+
+  /**
+   * Makes a learner that is exact in {@code epoch} a voter, and returns whether the partition is a
+   * voter.
+   */
+  CompletableFuture<Boolean> admitLearner(long epoch);
 
   /**
    * Makes a partition that lacks its data serve what it holds. One that never had its data becomes

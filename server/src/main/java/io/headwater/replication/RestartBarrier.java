@@ -96,9 +96,25 @@ final class RestartBarrier {
     context.state().source.activeMillis = context.getClock().getWallTimeMillis();
     if (releasePending) {
       releasePending = false;
+      if (!sinks.stream().allMatch(SinkTracker::hasAnswered)) {
+        appendMarker(sinks);
+      }
       // Each replica delays its reads until it has applied this state.
       context.commitState(() -> {});
     }
+  }
+
+  /**
+   * A silent sink may hold writes that these disks have lost, and whose versions are now assigned
+   * again. The marker tells the two apart. Sinks learn it from the next session, before any such
+   * write.
+   */
+  private void appendMarker(Collection<SinkTracker> sinks) {
+    ReplicationState state = context.state();
+    state.history =
+        state.history.appendMarker(
+            context.leader().getState().position(), (int) context.createRandomId());
+    sinks.forEach(SinkTracker::closeSession);
   }
 
   /** A short stall of this thread alone does not count: the node still answers a promotion. */

@@ -5,30 +5,27 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.SinkSets;
-import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamReceiver;
 import io.headwater.runtime.Clock;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader of a sink partition: it accepts one session at a time from the source, and knows how
- * current it is.
+ * current it is. Until the source of its promised epoch has opened a session, its state is frozen.
  */
 final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
-  private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
 
   /** How far the stored completeness time may trail the known one on an idle stream. */
   private static final long MAX_UNSTORED_MILLIS = 500;
@@ -40,7 +37,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
   private int confirmingSinksHash;
-  private long lastAnnounceNanos;
+
   private long lastPacketNanos;
   private boolean resetSent;
 
@@ -50,10 +47,11 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
         Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
-    this.lastAnnounceNanos = context.getNanoTime() - ANNOUNCE_INTERVAL.toNanos();
+
     this.lastPacketNanos = context.getNanoTime();
     this.continuity = new SessionContinuity(context);
-    if (context.state().seeded && context.state().history.getLastEpoch() == context.state().epoch) {
+    if (!context.state().learner
+        && context.state().history.getLastEpoch() == context.state().epoch) {
       continuity.inheritState(context.state().coverage.hasGap(), completeThrough);
     }
   }
@@ -87,45 +85,21 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
       resetSent = true;
       context.createChannel(state.sourceSite, 0).sendMessage(new SinkMessage.Reset());
     }
-    if (!state.history.isEmpty() && context.hasElapsed(ANNOUNCE_INTERVAL, lastAnnounceNanos)) {
-      announceEpoch();
-    }
   }
 
   /**
    * A tombstone above the complete position shows that a reader may have seen its delete, so only
-   * the bound removes it. A former source keeps those through its last own epoch, because they may
-   * be lost writes.
+   * the bound removes it. A diverged sink keeps those of earlier epochs, because they may be lost
+   * writes.
    */
   private void purgeTombstones() {
     PartitionState partition = context.leader().getState();
     Version complete = context.state().coverage.getCompletePosition(partition.position());
     Version confirmed = Version.min(confirmedByAllSinks, complete);
-    List<Long> ownEpochs = context.state().takeover.ownEpochs;
-    if (ownEpochs.isEmpty()) {
+    if (!context.state().hasDivergence()) {
       purger.purgeTombstones(confirmed, partition.position());
     } else {
-      purger.purgeTombstones(confirmed, complete, new Version(ownEpochs.getLast() + 1, 0));
-    }
-  }
-
-  /**
-   * After a switchover, this is how the new source learns of its epoch. While the source is silent,
-   * partition 0 also tells the other sites, so that their promotion succeeds this epoch.
-   */
-  private void announceEpoch() {
-    ReplicationState state = context.state();
-    EpochClaim claim = context.findClaim();
-    if (claim == null) {
-      return;
-    }
-    boolean tellsAllSites =
-        context.getReplica().getPartition() == 0 && (session == null || !session.isReceiving());
-    for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
-      if (site.name().equals(state.sourceSite) ? session == null : tellsAllSites) {
-        lastAnnounceNanos = context.getNanoTime();
-        context.announceClaim(site.name(), claim);
-      }
+      purger.purgeTombstones(confirmed, complete, new Version(context.state().epoch, 0));
     }
   }
 
@@ -138,10 +112,6 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     return List.of(
         new TakeoverStatus.Peer(
             context.state().sourceSite, liveness.isLive(), liveness.isEstablished(), false, false));
-  }
-
-  long getClockStepMillis() {
-    return completeThrough.getBackwardStepMillis(context.getClock());
   }
 
   @Override
@@ -234,7 +204,10 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   ReplicationStatus.Progress getProgress(ReplicationState durable) {
     ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
     String cause = "";
-    boolean hasGap = durable.coverage.hasGap() || durable.history.getLastEpoch() != durable.epoch;
+    boolean hasGap =
+        durable.coverage.hasGap()
+            || durable.history.getLastEpoch() != durable.epoch
+            || !context.getAppliedState().isSettled();
     if (session == null || !session.isReceiving()) {
       state = ReplicationStatus.State.DISCONNECTED;
       cause =
@@ -247,7 +220,10 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
       cause = durable.sourceSite + " has not started its stream";
     } else if (hasGap) {
       state = ReplicationStatus.State.FULLSYNC;
-      cause = durable.seeded ? "fullsync is repairing a gap" : "the first fullsync is running";
+      cause = durable.learner ? "the first fullsync is running" : "fullsync is repairing a gap";
+    } else if (durable.learner) {
+      state = ReplicationStatus.State.FULLSYNC;
+      cause = LoadingCause.AWAITING_ADMISSION.getDescription();
     }
     boolean silent =
         state == ReplicationStatus.State.DISCONNECTED

@@ -9,11 +9,11 @@ import io.headwater.replication.fullsync.FullsyncRequests;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
@@ -84,13 +84,7 @@ final class SinkTracker implements SessionOwner {
   /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
   private long probeId;
 
-  /** The sink has confirmed a packet that was sent at this time or later. */
-  private @Nullable Watermark followedTime;
-
   private @Nullable String refusal;
-
-  /** Whether {@link #refusal} is that of an empty site. */
-  private boolean abstained;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -125,11 +119,11 @@ final class SinkTracker implements SessionOwner {
 
     // The creation time is on the clock of the first source.
     record.completeThroughMillis =
-        state.takeover.previousSource.isEmpty()
+        state.takeover.isOwnEpoch(state.history.getRootEpoch())
             ? Watermark.subtractClockStep(
                 state.history.createdMillis(), state.clockOffset.backwardStepMillis())
             : 0;
-    state.agreementMillis = Math.min(state.agreementMillis, record.completeThroughMillis);
+
     return record;
   }
 
@@ -167,11 +161,11 @@ final class SinkTracker implements SessionOwner {
       closeSession();
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
-    EpochClaim claim = session == null ? context.findClaim() : null;
-    if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && claim != null) {
+
+    if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && session == null) {
       record.aheadOfSource &= pendingResetId == 0;
       probeId = 0;
-      session = new OutboundSession(context, this, claim, pendingResetId);
+      session = new OutboundSession(context, this, pendingResetId);
     }
     if (session != null) {
       link.reportSessionProgress(/* answered= */ false);
@@ -206,15 +200,11 @@ final class SinkTracker implements SessionOwner {
     // A sink that is about to be reset counts as empty, as in its next Hello.
     var _ =
         getPendingResetId() == 0
-            ? checkPosition(reply.runId(), reply.position(), reply.epochKnownToSource())
-            : checkPosition(0, Version.ZERO, /* epochKnownToSource= */ false);
-    EpochClaim claim = context.findClaim();
-    // The promotion of a sink that is ahead must choose an epoch above this one. A sink that has
-    // never streamed from this source may follow a rival, and one of the two must be fenced.
-    if (claim != null
-        && (record.aheadOfSource
-            || !context.state().takeover.isOwnEpoch(reply.position().epoch()))) {
-      context.announceClaim(name, claim);
+            ? checkPosition(reply.runId(), reply.position())
+            : checkPosition(0, Version.ZERO);
+    // A paused sink may follow a rival, and one of the two must be fenced.
+    if (!context.state().takeover.isOwnEpoch(reply.position().epoch())) {
+      context.announceEpoch(name);
     }
   }
 
@@ -274,35 +264,21 @@ final class SinkTracker implements SessionOwner {
           cause);
     }
     refusal = cause;
-    abstained = false;
+
     answered = true;
 
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
   }
 
-  void recordAbstention() {
-    abstained = true;
-    source.confirmUncontestedEpoch();
-  }
-
-  boolean isAbstaining() {
-    return abstained && refusal != null && link.isConnected();
-  }
-
   /**
    * Returns whether this source has all its own writes through the sink's {@code position} in the
    * run {@code runId}, and records whether it has lost some.
-   *
-   * @param epochKnownToSource see {@link SinkMessage.Hello}
    */
-  boolean checkPosition(long runId, Version position, boolean epochKnownToSource) {
+  boolean checkPosition(long runId, Version position) {
     answered = true;
     ReplicationState state = context.state();
-    if (epochKnownToSource && !state.history.containsEpoch(position.epoch())) {
-      setAheadOfSource(true);
-      return false;
-    }
+
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
     boolean restored = runId == 0 && !position.isAfter(context.getAppliedState().position());
     boolean unknownPosition =
@@ -337,17 +313,7 @@ final class SinkTracker implements SessionOwner {
     requests.failRequests(cause);
   }
 
-  /** Returns a time at which the sink followed this source and had all its writes, or 0. */
-  long getAgreementMillis() {
-    return followedTime == null
-        ? 0
-        : Math.min(
-            followedTime.getEarliestWallMillis(context.getClock()), record.completeThroughMillis);
-  }
-
-  /** {@code sentMillis} is not after the time at which the last confirmed packet was sent. */
-  void recordAck(SinkMessage.Ack ack, long sentMillis) {
-    followedTime = Watermark.convertWallTime(sentMillis, context.getClock());
+  void recordAck(SinkMessage.Ack ack) {
     lostWriteReceiver.recordAck(ack);
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
@@ -355,6 +321,7 @@ final class SinkTracker implements SessionOwner {
     record.completePosition = ack.completePosition();
 
     record.inheritedSequence = 0;
+    record.learner = ack.learner();
     StreamSender stream = getStream();
     if (stream != null) {
       continuity.recordPacket(stream.getGaps().getCoverage());
@@ -375,7 +342,7 @@ final class SinkTracker implements SessionOwner {
     if (record.completePosition.isAfter(completePosition)
         || record.inheritedSequence > completePosition.sequence()
         || (completePosition.equals(Version.ZERO)
-            && !context.state().takeover.previousSource.isEmpty())) {
+            && !context.state().takeover.isOwnEpoch(context.state().history.getRootEpoch()))) {
       boolean changed =
           record.completeThroughMillis != 0
               || record.getConfirmedSequence() > completePosition.sequence();
@@ -394,7 +361,8 @@ final class SinkTracker implements SessionOwner {
    * which is now.
    */
   Consumer<Version> prepareMark(Watermark time) {
-    Consumer<Version> sessionReceiver = session == null ? _ -> {} : session.prepareMark();
+    Consumer<Version> sessionReceiver =
+        session == null ? _ -> {} : session.prepareMark(context.readSourceTime());
     return position -> {
       if (marks.size() >= MAX_MARKS) {
         for (int index = 0; index < MAX_MARKS / 2; index++) {
@@ -518,6 +486,9 @@ final class SinkTracker implements SessionOwner {
     } else if (session.hasGap()) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
+    } else if (record.learner) {
+      state = ReplicationStatus.State.FULLSYNC;
+      cause = LoadingCause.AWAITING_ADMISSION.getDescription();
     }
 
     boolean silent = !isConnected() && isReachable();

@@ -6,11 +6,9 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.QueueCursor;
 import io.headwater.partition.TombstonePurger;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SinkRecord;
@@ -116,17 +114,6 @@ final class SourceRole implements SiteRole {
     return sinks.values().stream().map(SinkTracker::describePeer).toList();
   }
 
-  /** Makes the epoch followed if all other sites are empty, since none can follow a rival. */
-  void confirmUncontestedEpoch() {
-    if (sinks.values().stream().allMatch(SinkTracker::isAbstaining)) {
-      ReplicationState state = context.state();
-      context
-          .site()
-          .claimListener()
-          .accept(EpochClaim.createFollowed(state.epoch, state.sourceSite));
-    }
-  }
-
   void recordHigherEpoch() {
     restartBarrier.restartTimeout();
   }
@@ -220,7 +207,7 @@ final class SourceRole implements SiteRole {
         if (sink != null) {
           sink.stopTracking("the sink was removed");
         }
-        context.state().removeSink(name, context.leader().getState().position());
+        source.removeSink(name, context.leader().getState().position());
       }
     }
   }
@@ -238,12 +225,7 @@ final class SourceRole implements SiteRole {
   private void requestMark() {
     lastMarkNanos = context.getNanoTime();
     Watermark time = Watermark.readClock(context.getClock());
-    long agreementMillis =
-        sinks.values().stream().mapToLong(SinkTracker::getAgreementMillis).min().orElse(0);
-    if (agreementMillis > 0) {
-      context.state().agreementMillis = agreementMillis;
-      context.state().takeover.continuous = true;
-    }
+
     List<Consumer<Version>> receivers =
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
     if (!receivers.isEmpty()) {

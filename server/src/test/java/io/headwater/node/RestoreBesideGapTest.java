@@ -41,7 +41,7 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(5);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> getState("b").inheritedHorizon.isAfter(Version.ZERO));
+    crashSourceWhen("a", () -> getState("b").getInheritedHorizon().isAfter(Version.ZERO));
     assertThat(sites.getReplica("b").getStore().getKeyCount()).isLessThan(KEYS.size());
 
     sites.restoreSource("a", backup, 0);
@@ -170,9 +170,9 @@ class RestoreBesideGapTest {
     sites.cutSites("b");
     sites.setSinkPaused("a", "b", false);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> getState("b").inheritedHorizon.isAfter(Version.ZERO));
+    crashSourceWhen("a", () -> getState("b").getInheritedHorizon().isAfter(Version.ZERO));
     sites.runForSeconds(5);
-    assertThat(getState("b").restorePending).isTrue();
+    assertThat(getState("b").learner).isTrue();
     sites.deployment.crashNode("b-1");
 
     sites.restoreSource("a", backup, 0);
@@ -552,7 +552,7 @@ class RestoreBesideGapTest {
     sites.deployment.startNode("a-1");
     if (keysInBackup) {
       sites.runForSeconds(8);
-      assertThat(getState("b").restorePending).isTrue();
+      assertThat(getState("b").learner).isTrue();
       sites.deployment.network.resetConnections("b-1", "c-1");
     }
     sites.waitUntilStreaming("b");

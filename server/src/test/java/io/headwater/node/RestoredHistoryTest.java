@@ -290,7 +290,7 @@ class RestoredHistoryTest {
             sites.getReplica("b").getAppliedState().position().epoch()
                     == sites.getReplica("a").getAppliedState().position().epoch()
                 && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
-                    .inheritedHorizon
+                    .getInheritedHorizon()
                     .isAfter(Version.ZERO),
         CoreDeployment.TIMEOUT);
     // The reset drops the repairs that are still in the bottleneck.

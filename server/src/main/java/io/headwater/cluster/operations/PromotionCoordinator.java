@@ -72,7 +72,7 @@ final class PromotionCoordinator {
 
   private CompletableFuture<PromotionReport> startPromotion(SiteState state) {
     List<TakeoverStatus> statuses = state.statuses();
-    long seededCount = statuses.stream().filter(TakeoverStatus::holdsOnlyBackup).count();
+    long seededCount = statuses.stream().filter(TakeoverStatus::learner).count();
     if (seededCount > 0) {
       throw new OperationException(
           REFUSED,
@@ -101,7 +101,7 @@ final class PromotionCoordinator {
     }
     if (options.dryRun()) {
       SortedMap<Integer, Promotion> forecasts = new TreeMap<>();
-      statuses.forEach(status -> forecasts.put(forecasts.size(), status.forecast()));
+
       return CompletableFuture.completedFuture(
           PromotionReport.combinePartitions(claim.epoch(), true, false, forecasts));
     }
@@ -137,8 +137,7 @@ final class PromotionCoordinator {
     if (previous != null
         && !previous.isFollowed()
         && (previous.epoch() == known.epoch()
-            || (!previous.isHandover()
-                && statuses.stream().anyMatch(TakeoverStatus::holdsOwnWrites)))) {
+            || (!previous.isHandover() && statuses.stream().anyMatch(TakeoverStatus::source)))) {
       baseEpoch = previous.baseEpoch();
       handoverEpoch = previous.handoverEpoch();
     }

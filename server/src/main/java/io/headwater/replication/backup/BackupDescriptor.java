@@ -1,9 +1,12 @@
 package io.headwater.replication.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
+import io.headwater.replication.migration.HistoryJson;
 import io.headwater.replication.protocol.History;
 import java.util.Map;
 import java.util.Objects;
@@ -17,19 +20,20 @@ import java.util.stream.Stream;
  * @param tombstoneHorizon the position through which the snapshot may lack tombstones
  * @param rootHash the root of the hash tree, which a restore must reproduce
  * @param completeThroughMillis every write acknowledged before this time is in the snapshot
- * @param agreementMillis when all sites last followed one source; 0 in a backup from before 0.3.0
- * @param unfencedSinceMillis see {@code TakeoverState}; empty in a backup from before 0.3.0
+ * @param unfencedSinceMillis in a backup of release 0.3.0, the start of each open loss window, by
+ *     site
  */
 @JsonInclude(JsonInclude.Include.ALWAYS) // The body of an admin request may omit no field.
 public record BackupDescriptor(
     String sourceSite,
-    History history,
+    @JsonSerialize(converter = HistoryJson.Encoder.class)
+        @JsonDeserialize(using = HistoryJson.Decoder.class)
+        History history,
     Version position,
     Version tombstoneHorizon,
     RecordHash rootHash,
     long keyCount,
     long completeThroughMillis,
-    long agreementMillis,
     Map<String, Long> unfencedSinceMillis) {
 
   public BackupDescriptor {
@@ -37,7 +41,7 @@ public record BackupDescriptor(
         .forEach(Objects::requireNonNull);
     unfencedSinceMillis = new TreeMap<>(Objects.requireNonNullElse(unfencedSinceMillis, Map.of()));
     unfencedSinceMillis.values().forEach(Objects::requireNonNull);
-    history.branches().forEach(branch -> Objects.requireNonNull(branch.fork()));
+
     if (history.isEmpty() || history.getLastEpoch() != position.epoch()) {
       throw new MalformedDataException(
           "position=" + position + " is not in the last epoch of its history");

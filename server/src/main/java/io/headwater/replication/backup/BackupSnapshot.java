@@ -6,10 +6,13 @@ import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.Role;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
+import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.replication.state.Watermark;
 import io.headwater.storage.Exporter;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One replica's files for a backup. The caller closes {@code exporter}. */
@@ -27,7 +30,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
   private static BackupSnapshot describeExport(
       ReplicaExport export, long startMillis, boolean withheld) {
     PartitionState partition = export.state();
-    ReplicationState state = ReplicationState.decodeState(export.replicationState());
+    ReplicationState state = ReplicationStateReader.decodeState(export.replicationState());
     if (withheld) {
       export.exporter().close();
       throw new RequestRefusedException(LoadingCause.FORMER_DISKS.getDescription());
@@ -52,12 +55,14 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             state.sourceSite,
             state.history,
             partition.position(),
-            Version.max(state.inheritedHorizon, partition.purgedThrough()),
+            Version.max(state.getInheritedHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
-            partition.role() == Role.SOURCE ? startMillis : state.sink.completeThroughMillis,
-            state.agreementMillis,
-            state.takeover.unfencedSinceMillis),
+            partition.role() == Role.SOURCE
+                ? startMillis
+                : Watermark.subtractClockStep(
+                    state.sink.sourceTime.wallMillis(), state.sink.sourceClockLeadMillis),
+            Map.of()),
         export.exporter());
   }
 }

@@ -5,25 +5,29 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.Coverage;
-import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPosition;
+import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.protocol.SourceTime;
+import io.headwater.replication.state.GroupState;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.Watermark;
-import io.headwater.replication.takeover.EpochTransitions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 
 /**
  * Loads a backup into an empty partition through its log, so all replicas get it at the same index.
  * While it loads, the partition has no history, serves nothing, and ignores other sites and the
- * site's epoch. Afterwards it is a sink that was cut off at the backup's position, or that sink
- * promoted. journal/backup.md has the reasons.
+ * site's epoch. Afterwards it is a learner at the backup's position. journal/backup.md has the
+ * reasons.
  */
 public final class PartitionRestore {
   private final LeaderContext context;
@@ -57,19 +61,7 @@ public final class PartitionRestore {
   /** Changes the evaluated state; the caller commits it. */
   public void beginLoading(long restoreId) {
     state.restoreId = restoreId;
-    state.restorePending = true;
-    state.history = History.EMPTY;
-    state.coverage = new Coverage();
-    state.seeded = false;
-    state.entriesLost = false;
-    state.sink.completeThroughMillis = 0;
-    state.agreementMillis = 0;
-    state.sink.confirmedSequence = 0;
-    state.takeover.continuous = false;
-    state.sink.runId = 0;
-    state.takeover.previousSource = "";
-    state.takeover.forgetOwnEpochs();
-    state.source.clearSinks();
+    state.discardPositions();
     setPosition(Version.ZERO);
   }
 
@@ -122,31 +114,26 @@ public final class PartitionRestore {
           "it has loaded %d keys with %s; expected %d with %s"
               .formatted(tree.keyCount(), tree.hash(), backup.keyCount(), backup.rootHash()));
     }
-    state.history = backup.history();
-    // A re-created initial source has an epoch of its own, which must not promote a sink.
-    state.epoch = Math.max(backup.position().epoch(), finish.ownEpoch());
-    state.sourceSite = backup.sourceSite();
-    state.inheritedHorizon = backup.tombstoneHorizon();
-    state.seeded = true;
-
+    long epoch = backup.position().epoch();
+    List<SourcePeriod> periods = new ArrayList<>();
+    if (backup.history().periods().isEmpty()) {
+      periods.add(SourcePeriod.createOpen(epoch, backup.sourceSite(), 0));
+    }
+    backup
+        .unfencedSinceMillis()
+        .forEach(
+            (site, startMillis) ->
+                periods.add(SourcePeriod.createOpen(Epochs.NONE, site, startMillis)));
+    state.history = backup.history().mergePeriods(periods);
+    state.groups =
+        SlotGroupMap.createUniform(
+            GroupState.createExact(HistoryPosition.ZERO, backup.tombstoneHorizon()));
+    state.sink.sourceTime =
+        new SourceTime(epoch, discardFutureTime(backup.completeThroughMillis()), 0);
     // The gap keeps a sink from serving reads until a fullsync has compared it with its source.
     state.coverage.closeGap(LeafRange.ALL);
     state.coverage.openGap(LeafRange.ALL, backup.position());
     setPosition(backup.position());
-    if (finish.asSource()) {
-      String site = context.getConfig().siteName();
-      state.sink.completeThroughMillis = discardFutureTime(backup.completeThroughMillis());
-
-      backup
-          .unfencedSinceMillis()
-          .forEach(
-              (name, sinceMillis) ->
-                  state.takeover.unfencedSinceMillis.put(name, discardFutureTime(sinceMillis)));
-      state.takeover.unfencedSinceMillis.remove(site);
-      EpochTransitions.changeEpoch(context, finish.ownEpoch(), site, /* clockStepMillis= */ 0);
-      state.takeover.earliestRivalMillis = discardFutureTime(backup.agreementMillis());
-      state.restorePending = false;
-    }
   }
 
   /** A backup's times are from another clock, which may be ahead of this one. */

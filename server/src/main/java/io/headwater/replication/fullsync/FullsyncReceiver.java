@@ -81,7 +81,6 @@ public final class FullsyncReceiver {
       target.recordEquality(range, check.tombstoneHorizon());
       sendCheckReply(check, null);
     } else {
-      target.inheritHorizon(check.tombstoneHorizon());
       target.recordDifference(range);
       sendCheckReply(
           check,
@@ -176,7 +175,6 @@ public final class FullsyncReceiver {
           "Repair with requestId=" + repair.requestId() + " matches no answered version request");
     }
     batches.requireEntry();
-    target.inheritHorizon(repair.tombstoneHorizon());
     int endIndex =
         applier.applyRepairs(
             requested.selectKeys(indexes),

@@ -14,7 +14,7 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
     ReplicationState state = context.state();
     return published != null
             && state.incidents.export != null
-            && state.takeover.isLostWrite(published.metadata(), state.history)
+            && state.isDivergent(key.getSlotGroup(), published.metadata().version())
         ? Verdict.LIST
         : Verdict.NONE;
   }

@@ -13,69 +13,35 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves the unreplicated writes of a former source, each in the entry that overwrites it. */
 public final class LostWriteExporter {
   private LostWriteExporter() {}
 
-  /** Call this before a sink moves to {@code sourceHistory} and drops its queue, in that entry. */
-  public static void beginExport(LeaderContext context, History sourceHistory) {
+  /**
+   * Call this after {@code GroupPositions.followLineages} and before the queue is dropped, in that
+   * entry.
+   */
+  public static void beginExport(LeaderContext context, History ownHistory) {
     ReplicationState state = context.state();
     Incidents incidents = state.incidents;
-    long rootEpoch = state.history.getRootEpoch();
-    // A source that was created again has acknowledged writes in a deployment of its own.
-    if (rootEpoch != sourceHistory.getRootEpoch() && !state.takeover.isOwnEpoch(rootEpoch)) {
-      incidents.closeCurrentIncident();
-      state.takeover.forgetOwnEpochs();
-    } else if (incidents.export != null) {
-      History own = incidents.export.ownHistory;
-      Version fork = own.findCommonPrefix(sourceHistory);
-      if (own.findCommonPrefix(state.history).isAfter(fork)) {
-        // This source lacks further transactions, which can link the known groups.
-        restrictGrouping(context, fork, false);
-      }
-    } else if (!state.takeover.ownEpochs.isEmpty()) {
-      List<Long> epochs =
-          Stream.concat(state.takeover.unexportedEpochs.stream(), state.takeover.ownEpochs.stream())
-              .toList();
-      History ownHistory = findOwnHistory(state, context.leader().getState().position());
-      var progress = new ExportProgress(ownHistory, epochs);
+    Version fork = state.coverage.getCompletePosition(context.leader().getState().position());
+    if (!state.hasDivergence()) {
+      return;
+    }
+    if (incidents.export == null) {
+      var progress = new ExportProgress(ownHistory, List.copyOf(state.takeover.ownEpochs));
       incidents.export = progress;
-      incidents.currentEpoch = epochs.getLast();
-      Version fork = ownHistory.findCommonPrefix(sourceHistory);
+      incidents.currentEpoch = ownHistory.getLastEpoch();
       if (state.takeover.isOwnEpoch(fork.epoch())) {
         progress.groupIds = LostTransactions.computeGroups(context, fork);
       }
       restrictGrouping(context, fork, progress.groupIds != null);
     }
-    if (incidents.export != null) {
-      Incident incident =
-          incidents.getOrCreateIncident(UnresolvedWrite.Kind.LOST, incidents.currentEpoch);
-      incident.lowerFork(incidents.export.ownHistory.findCommonPrefix(sourceHistory));
-      incident.dependsOnForeignChanges |=
-          state.holdsForeignChanges(sourceHistory, context.leader().getState().position());
-    }
-  }
-
-  /**
-   * Returns the history in which this site was the source. Release 0.1.0 stored no copy of it, so a
-   * site that was upgraded while it rejoined has only that of its source.
-   */
-  static History findOwnHistory(ReplicationState state, Version position) {
-    long ownEpoch = state.takeover.ownEpochs.getLast();
-    History history = state.history;
-    if (history.containsEpoch(ownEpoch)) {
-      return new History(
-          history.createdMillis(),
-          history.branches().stream().filter(branch -> branch.epoch() <= ownEpoch).toList());
-    }
-    // The leaves that are not repaired yet are complete through the fork.
-    Version fork = state.coverage.getCompletePosition(position);
-    return fork.epoch() < ownEpoch
-        ? history.createBranch(ownEpoch, fork, history.createdMillis())
-        : history;
+    incidents
+        .getOrCreateIncident(UnresolvedWrite.Kind.LOST, incidents.currentEpoch)
+        .lowerFork(fork);
   }
 
   private static void restrictGrouping(

@@ -56,6 +56,18 @@ public final class Coverage {
     updateRange(range, complete -> Version.min(complete, position));
   }
 
+  /** Gives {@code slotGroup} a gap from {@code position} on, even if it had an earlier one. */
+  public void setGap(int slotGroup, Version position) {
+    updateRange(LeafRange.getSlotGroupLeaves(slotGroup), _ -> position);
+  }
+
+  /**
+   * Returns the position through which {@code slotGroup} is complete, given {@code streamPosition}.
+   */
+  public Version getGroupPosition(int slotGroup, Version streamPosition) {
+    return getCompletePosition(LeafRange.getSlotGroupLeaves(slotGroup).start(), streamPosition);
+  }
+
   /** Gives every leaf the lowest complete position of any leaf. */
   public void extendGapToAllLeaves() {
     openGap(LeafRange.ALL, getCompletePosition(CURRENT));

@@ -2,36 +2,91 @@ package io.headwater.replication.protocol;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The epochs that led to a partition's data, oldest first.
+ * The tree of a partition's epochs. Each slot group has its own path through it, its
+ * <i>lineage</i>, because a promotion may continue each group from another position. Versions
+ * ascend along a lineage. Immutable.
  *
  * @param createdMillis when the first source started; no write is older
+ * @param branches the last one is the <i>head</i>, which this partition writes or follows
+ * @param periods in ascending order of their epochs
  */
-public record History(long createdMillis, List<Branch> branches) {
-  public static final History EMPTY = new History(0, List.of());
+public record History(long createdMillis, List<Branch> branches, List<SourcePeriod> periods) {
+  public static final History EMPTY = new History(0, List.of(), List.of());
 
-  private static final Version UNLIMITED = new Version(Long.MAX_VALUE, Long.MAX_VALUE);
+  /**
+   * Every entry of a sink holds the history. Older markers are dropped, and then separate nothing.
+   */
+  static final int MAX_MARKER_COUNT = 64;
 
-  /** An epoch, and the position in the previous one through which its source was complete. */
-  public record Branch(long epoch, Version fork) {}
+  /**
+   * Consecutive writes of one source. The first branch of an epoch starts at its fork. A later one
+   * is a <i>marker</i>: the source has continued after an outage without knowing whether its disks
+   * are current.
+   *
+   * @param id random, so that two branches that start from copies of the same disks differ
+   * @param forks the position that each slot group continues
+   * @param completeThrough {@code forks} include every write of its epoch acknowledged before this
+   *     time
+   */
+  public record Branch(
+      long epoch, int id, SlotGroupMap<HistoryPosition> forks, SourceTime completeThrough) {
+    private static Branch readFrom(ByteReader reader) {
+      return new Branch(
+          reader.readLong(),
+          reader.readInt(),
+          SlotGroupMap.readFrom(reader, HistoryPosition::readFrom),
+          SourceTime.readFrom(reader));
+    }
+
+    private void writeTo(ByteWriter writer) {
+      forks.writeTo(writer.writeLong(epoch).writeInt(id), HistoryPosition::writeTo);
+      completeThrough.writeTo(writer);
+    }
+
+    public boolean isMarker() {
+      return forks.getValue(0).getEpoch() == epoch;
+    }
+
+    /** Returns the position before the branch's first write. */
+    public Version getStart() {
+      return new Version(
+          epoch, forks.listValues().mapToLong(HistoryPosition::getSequence).max().orElseThrow());
+    }
+
+    private boolean hasIdentity(long otherEpoch, int otherId) {
+      return epoch == otherEpoch && id == otherId;
+    }
+  }
+
+  /** The part of {@code branch} through {@code end}. */
+  private record Segment(Branch branch, Version end) {}
 
   public static History readFrom(ByteReader reader) {
     return new History(
         reader.readVarint(),
-        reader.readList(input -> new Branch(input.readLong(), Version.readFrom(input))));
+        reader.readList(Branch::readFrom),
+        reader.readList(SourcePeriod::readFrom));
   }
 
   public void writeTo(ByteWriter writer) {
     writer
         .writeVarint(createdMillis)
-        .writeList(
-            branches, (branch, output) -> branch.fork.writeTo(output.writeLong(branch.epoch)));
+        .writeList(branches, Branch::writeTo)
+        .writeList(periods, SourcePeriod::writeTo);
   }
 
   public boolean isEmpty() {
@@ -40,66 +95,186 @@ public record History(long createdMillis, List<Branch> branches) {
 
   /** Returns the first epoch, which identifies the deployment, or {@link Epochs#NONE}. */
   public long getRootEpoch() {
-    return isEmpty() ? Epochs.NONE : branches.getFirst().epoch;
+    return branches.stream().mapToLong(Branch::epoch).min().orElse(Epochs.NONE);
   }
 
+  /** Returns the epoch of the head, or {@link Epochs#NONE}. */
   public long getLastEpoch() {
     return isEmpty() ? Epochs.NONE : branches.getLast().epoch;
   }
 
-  /** Returns the history of {@code epoch}, which starts at {@code completePosition}. */
-  public History createBranch(long epoch, Version completePosition, long nowMillis) {
-    // A site in the middle of a reset is complete through nothing, but stays in its deployment.
-    Version fork = Version.max(completePosition, new Version(getRootEpoch(), 0));
-    List<Branch> ancestors = new ArrayList<>(branches);
-    ancestors.removeIf(branch -> branch.epoch > fork.epoch());
-    ancestors.add(new Branch(epoch, fork));
-    return new History(isEmpty() ? nowMillis : createdMillis, ancestors);
+  /** Returns a position after all writes of the head, or {@link HistoryPosition#ZERO}. */
+  public HistoryPosition getHead() {
+    return isEmpty()
+        ? HistoryPosition.ZERO
+        : new HistoryPosition(new Version(getLastEpoch(), Long.MAX_VALUE), branches.getLast().id);
   }
 
-  /** Returns whether the change at {@code version} is part of this history. */
-  public boolean containsVersion(Version version) {
-    for (int index = 0; index < branches.size(); index++) {
-      if (branches.get(index).epoch == version.epoch()) {
-        return !version.isAfter(getEnd(index));
-      }
-    }
-    return false;
+  /** Returns this history with {@code head} as its head. */
+  public History appendBranch(Branch head) {
+    List<Branch> extended = new ArrayList<>(branches);
+    extended.add(head);
+    return new History(createdMillis, dropOldMarkers(extended), periods);
   }
 
-  /**
-   * Returns the last position that both histories contain. It is above all positions if they are
-   * equal.
-   */
-  public Version findCommonPrefix(History other) {
-    int sharedCount = 0;
-    while (sharedCount < Math.min(branches.size(), other.branches.size())
-        && branches.get(sharedCount).equals(other.branches.get(sharedCount))) {
-      sharedCount++;
-    }
-    return sharedCount == 0
-        ? Version.ZERO
-        : Version.min(getEnd(sharedCount - 1), other.getEnd(sharedCount - 1));
+  /** Returns this history with a marker at {@code position}, which is in the head. */
+  public History appendMarker(Version position, int id) {
+    var fork = new HistoryPosition(position, branches.getLast().id);
+    return appendBranch(
+        new Branch(getLastEpoch(), id, SlotGroupMap.createUniform(fork), SourceTime.UNKNOWN));
   }
 
   /**
-   * Returns {@code position} in the epoch that forks there, or null if none does. A source that
-   * raises its epoch continues at that position.
+   * Returns the union with {@code other}, which has the same root. It keeps this head, if there is
+   * one.
    */
-  public @Nullable Version findContinuation(Version position) {
-    for (Branch branch : branches) {
-      if (branch.fork.equals(position)) {
-        return new Version(branch.epoch, position.sequence());
+  public History mergeHistory(History other) {
+    if (isEmpty()) {
+      return other.mergePeriods(periods);
+    }
+    List<Branch> merged = new ArrayList<>(other.branches);
+    merged.removeIf(
+        branch -> branches.stream().anyMatch(own -> own.hasIdentity(branch.epoch, branch.id)));
+    merged.addAll(branches);
+    return new History(createdMillis, dropOldMarkers(merged), periods).mergePeriods(other.periods);
+  }
+
+  public History mergePeriods(Collection<SourcePeriod> otherPeriods) {
+    Map<SourcePeriod, SourcePeriod> merged = new TreeMap<>(SourcePeriod.ORDER);
+    Stream.concat(periods.stream(), otherPeriods.stream())
+        .forEach(period -> merged.merge(period, period, SourcePeriod::mergePeriod));
+    return new History(createdMillis, branches, List.copyOf(merged.values()));
+  }
+
+  /** Returns this history with the result of {@code update} for each period. */
+  public History updatePeriods(UnaryOperator<SourcePeriod> update) {
+    return new History(createdMillis, branches, periods.stream().map(update).toList());
+  }
+
+  /** Returns the source of {@code epoch}, or null if it is unknown. */
+  public @Nullable String findSourceSite(long epoch) {
+    return periods.stream()
+        .filter(period -> period.epoch() == epoch)
+        .map(SourcePeriod::sourceSite)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the branch with which {@code epoch} began, in any lineage, or null. */
+  public @Nullable Branch findFirstBranch(long epoch) {
+    for (Branch branch : branches.reversed()) {
+      if (branch.epoch == epoch && !branch.isMarker()) {
+        return branch;
       }
     }
     return null;
   }
 
-  public boolean containsEpoch(long epoch) {
-    return branches.stream().anyMatch(branch -> branch.epoch == epoch);
+  /** Returns the branches of the head's lineage of {@code slotGroup}, the head first. */
+  public List<Branch> listLineage(int slotGroup) {
+    return listSegments(slotGroup, getHead()).stream().map(Segment::branch).toList();
   }
 
-  private Version getEnd(int index) {
-    return index + 1 < branches.size() ? branches.get(index + 1).fork : UNLIMITED;
+  /**
+   * Returns the position of {@code version} in the head's lineage of {@code slotGroup}, or null.
+   */
+  public @Nullable HistoryPosition findPosition(int slotGroup, Version version) {
+    // The position at which a marker starts belongs to the earlier branch.
+    for (Segment segment : listSegments(slotGroup, getHead()).reversed()) {
+      if (segment.branch.epoch == version.epoch() && !version.isAfter(segment.end)) {
+        return new HistoryPosition(version, segment.branch.id);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether the head's lineage of {@code slotGroup} has a position with {@code version}.
+   */
+  public boolean containsVersion(int slotGroup, Version version) {
+    return findPosition(slotGroup, version) != null;
+  }
+
+  /** Returns whether the head's lineage of every slot group has a position with {@code version}. */
+  public boolean containsVersion(Version version) {
+    return (!isEmpty() && version.epoch() == getLastEpoch())
+        || SlotGroupMap.listSlotGroups().allMatch(slotGroup -> containsVersion(slotGroup, version));
+  }
+
+  /**
+   * Returns whether the state of {@code slotGroup} at {@code end} derives from that at {@code
+   * position}.
+   */
+  public boolean containsPosition(int slotGroup, HistoryPosition end, HistoryPosition position) {
+    return findCommonPosition(slotGroup, end, position).version().equals(position.version());
+  }
+
+  /**
+   * Returns the last position of both lineages of {@code slotGroup}, or {@link
+   * HistoryPosition#ZERO}.
+   */
+  public HistoryPosition findCommonPosition(
+      int slotGroup, HistoryPosition first, HistoryPosition second) {
+    List<Segment> secondSegments = listSegments(slotGroup, second);
+    for (Segment segment : listSegments(slotGroup, first)) {
+      for (Segment other : secondSegments) {
+        if (segment.branch.hasIdentity(other.branch.epoch, other.branch.id)) {
+          return new HistoryPosition(Version.min(segment.end, other.end), segment.branch.id);
+        }
+      }
+    }
+    return HistoryPosition.ZERO;
+  }
+
+  /**
+   * Returns the start of the head's ancestor that continues all slot groups at {@code position}, or
+   * null. A stream passes from one to the other without a gap.
+   */
+  public @Nullable Version findContinuation(Version position) {
+    for (Branch branch : listLineage(0)) {
+      if (!branch.isMarker()
+          && branch.forks.isUniform()
+          && branch.forks.getValue(0).version().equals(position)) {
+        return branch.getStart();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the lineage of {@code slotGroup} through {@code end}, the last segment first. */
+  private List<Segment> listSegments(int slotGroup, HistoryPosition end) {
+    List<Segment> segments = new ArrayList<>();
+    HistoryPosition position = end;
+    for (Branch branch = findBranch(position); branch != null; branch = findBranch(position)) {
+      if (segments.size() == branches.size()) {
+        throw new MalformedDataException("the lineage of position=" + end + " has a cycle");
+      }
+      segments.add(new Segment(branch, position.version()));
+      position = branch.forks.getValue(slotGroup);
+    }
+    return segments;
+  }
+
+  /** A position after a dropped marker counts as one of its epoch's first branch. */
+  private @Nullable Branch findBranch(HistoryPosition position) {
+    for (Branch branch : branches) {
+      if (branch.hasIdentity(position.getEpoch(), position.branchId())) {
+        return branch;
+      }
+    }
+    return findFirstBranch(position.getEpoch());
+  }
+
+  /** The head stays. */
+  private static List<Branch> dropOldMarkers(List<Branch> branches) {
+    List<Branch> markers =
+        branches.stream()
+            .filter(Branch::isMarker)
+            .sorted(Comparator.comparing(Branch::getStart))
+            .toList();
+    List<Branch> dropped = markers.subList(0, Math.max(0, markers.size() - MAX_MARKER_COUNT));
+    return branches.stream()
+        .filter(branch -> !dropped.contains(branch) || branch.equals(branches.getLast()))
+        .toList();
   }
 }

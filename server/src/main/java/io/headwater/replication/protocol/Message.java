@@ -55,8 +55,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     return switch (reader.readEnum(Type.values())) {
       case OPEN -> SourceMessage.Open.readFrom(reader);
       case START ->
-          new SourceMessage.Start(
-              reader.readLong(), reader.readLong(), Version.readFrom(reader), reader.readBoolean());
+          new SourceMessage.Start(reader.readLong(), reader.readLong(), Version.readFrom(reader));
       case STREAM -> SourceMessage.Stream.readFrom(reader);
       case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
       case CHECK -> SourceMessage.Check.readFrom(reader);
@@ -75,13 +74,9 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case PROBE -> Probe.readFrom(reader);
       case PROBE_REPLY ->
           new SinkMessage.ProbeReply(
-              Version.readFrom(reader),
-              Version.readFrom(reader),
-              reader.readLong(),
-              reader.readBoolean());
+              Version.readFrom(reader), Version.readFrom(reader), reader.readLong());
       case ANNOUNCE -> SinkMessage.Announce.readFrom(reader);
-      case REFUSE ->
-          new SinkMessage.Refuse(reader.readString(), reader.readLong(), reader.readBoolean());
+      case REFUSE -> new SinkMessage.Refuse(reader.readString());
       case RESET -> new SinkMessage.Reset();
       case HELLO -> SinkMessage.Hello.readFrom(reader);
       case ACK -> SinkMessage.Ack.readFrom(reader);

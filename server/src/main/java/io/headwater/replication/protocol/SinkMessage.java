@@ -13,35 +13,27 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface SinkMessage extends Message {
   /**
-   * Names the epoch that the sender has accepted, or passes another site's claim on to the sender's
-   * source. It belongs to no session.
+   * Names the epoch that the sender has promised, and its candidate or source. It belongs to no
+   * session.
    */
-  record Announce(long rootEpoch, EpochClaim claim) implements SinkMessage {
+  record Announce(long rootEpoch, long epoch, String sourceSite) implements SinkMessage {
     static Announce readFrom(ByteReader reader) {
       reader.readFormatVersion("epoch announcement", FORMAT_VERSION);
-      return new Announce(reader.readLong(), EpochClaim.readFrom(reader));
+      return new Announce(reader.readLong(), reader.readLong(), reader.readString());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      claim.writeTo(writer.writeEnum(Type.ANNOUNCE).writeByte(FORMAT_VERSION).writeLong(rootEpoch));
+      writer.writeEnum(Type.ANNOUNCE).writeByte(FORMAT_VERSION).writeLong(rootEpoch);
+      writer.writeLong(epoch).writeString(sourceSite);
     }
   }
 
-  /**
-   * Rejects an {@code Open}. A reset needs an epoch above {@code epoch}, unless that is {@code
-   * Epochs.NONE}.
-   *
-   * @param abstains whether the only cause is that the sink is empty and no site follows the claim
-   */
-  record Refuse(String cause, long epoch, boolean abstains) implements SinkMessage {
-    public Refuse(String cause, long epoch) {
-      this(cause, epoch, false);
-    }
-
+  /** Rejects an {@code Open}, because the sink holds data that the source must not overwrite. */
+  record Refuse(String cause) implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.REFUSE).writeString(cause).writeLong(epoch).writeBoolean(abstains);
+      writer.writeEnum(Type.REFUSE).writeString(cause);
     }
   }
 
@@ -50,14 +42,12 @@ public sealed interface SinkMessage extends Message {
    *
    * @param completePosition the position through which the sink has the source's data
    */
-  record ProbeReply(
-      Version completePosition, Version position, long runId, boolean epochKnownToSource)
-      implements SinkMessage {
+  record ProbeReply(Version completePosition, Version position, long runId) implements SinkMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       completePosition.writeTo(writer.writeEnum(Type.PROBE_REPLY));
       position.writeTo(writer);
-      writer.writeLong(runId).writeBoolean(epochKnownToSource);
+      writer.writeLong(runId);
     }
   }
 
@@ -70,72 +60,53 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
-   * Accepts an {@code Open}. From now on the sink takes nothing from a lower epoch.
+   * Accepts an {@code Open}.
    *
-   * @param changedSites see {@code SiteDirective}
-   * @param history empty if the sink has no data or is being reset
+   * @param position its stream position; zero if the sink has no data or is being reset
+   * @param coverage how far each slot group is complete in the history of the {@code Open}
+   * @param periods those of the sink's history
    * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
-   * @param continuous if false, the sink may have had epochs that {@code history} omits
-   * @param epochKnownToSource whether the source has lost data if its history lacks the epoch of
-   *     {@code position}
-   * @param unfencedSites the keys of the sink's {@code TakeoverState.unfencedSinceMillis}
    */
   record Hello(
       long nonce,
-      List<String> changedSites,
-      List<String> unfencedSites,
-      History history,
       Version position,
       Coverage coverage,
       long runId,
+      List<SourcePeriod> periods,
       int deflaterFingerprint,
-      long heapShareBytes,
-      boolean continuous,
-      boolean epochKnownToSource)
+      long heapShareBytes)
       implements SinkMessage {
     static Hello readFrom(ByteReader reader) {
       return new Hello(
           reader.readLong(),
-          reader.readList(ByteReader::readString),
-          reader.readList(ByteReader::readString),
-          History.readFrom(reader),
           Version.readFrom(reader),
           Coverage.readFrom(reader),
           reader.readLong(),
+          reader.readList(SourcePeriod::readFrom),
           reader.readInt(),
-          reader.readVarint(),
-          reader.readBoolean(),
-          reader.readBoolean());
+          reader.readVarint());
     }
 
-    /**
-     * Opens the gap in {@code sinkCoverage} that a move to {@code sourceHistory} and {@code start}
-     * leaves.
-     */
-    public void openStartGap(Coverage sinkCoverage, History sourceHistory, Version start) {
+    /** Opens the gap in {@code sinkCoverage} that a move to {@code start} leaves. */
+    public void openStartGap(Coverage sinkCoverage, Version start) {
       if (!start.equals(position)) {
-        sinkCoverage.openGap(
-            LeafRange.ALL, Version.min(position, history.findCommonPrefix(sourceHistory)));
+        sinkCoverage.openGap(LeafRange.ALL, position);
       }
     }
 
-    /** Returns whether the sink holds exactly a prefix of {@code sourceHistory}. */
-    public boolean isCompleteIn(History sourceHistory) {
-      return !coverage.hasGap() && sourceHistory.containsVersion(position);
+    /** Returns whether the sink holds exactly a prefix of the source's history. */
+    public boolean isComplete() {
+      return !coverage.hasGap();
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.HELLO).writeLong(nonce);
-      writer.writeList(changedSites, (site, output) -> output.writeString(site));
-      history.writeTo(writer.writeList(unfencedSites, (site, output) -> output.writeString(site)));
-      position.writeTo(writer);
+      position.writeTo(writer.writeEnum(Type.HELLO).writeLong(nonce));
       coverage.writeTo(writer);
-      writer.writeLong(runId);
-      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes).writeBoolean(continuous);
-      writer.writeBoolean(epochKnownToSource);
+      writer.writeLong(runId).writeList(periods, SourcePeriod::writeTo);
+      writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
     }
   }
 
@@ -145,6 +116,7 @@ public sealed interface SinkMessage extends Message {
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
    * @param needsTombstones whether the sink may have lost writes to check against the source's
    *     tombstones. It and the later fields are encoded only if one of them is set.
+   * @param learner whether the sink serves no reads and has no vote
    */
   record Ack(
       long offset,
@@ -153,7 +125,8 @@ public sealed interface SinkMessage extends Message {
       long probeMillis,
       boolean needsTombstones,
       long lostWriteCount,
-      long conflictCount)
+      long conflictCount,
+      boolean learner)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
@@ -161,7 +134,7 @@ public sealed interface SinkMessage extends Message {
       Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
       long probeMillis = reader.readVarint();
       return reader.getRemaining() == 0
-          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0)
+          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0, false)
           : new Ack(
               offset,
               position,
@@ -169,7 +142,8 @@ public sealed interface SinkMessage extends Message {
               probeMillis,
               reader.readBoolean(),
               reader.readVarint(),
-              reader.readVarint());
+              reader.readVarint(),
+              reader.readBoolean());
     }
 
     @Override
@@ -179,8 +153,12 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
-      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0) {
-        writer.writeBoolean(needsTombstones).writeVarint(lostWriteCount).writeVarint(conflictCount);
+      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0 || learner) {
+        writer
+            .writeBoolean(needsTombstones)
+            .writeVarint(lostWriteCount)
+            .writeVarint(conflictCount)
+            .writeBoolean(learner);
       }
     }
   }

@@ -19,16 +19,15 @@ public sealed interface SourceMessage extends Message {
    * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
    *     history
    */
-  record Open(EpochClaim claim, History history, long resetId) implements SourceMessage {
+  record Open(History history, long resetId) implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
-      return new Open(EpochClaim.readFrom(reader), History.readFrom(reader), reader.readLong());
+      return new Open(History.readFrom(reader), reader.readLong());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      claim.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
-      history.writeTo(writer);
+      history.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
       writer.writeLong(resetId);
     }
   }
@@ -39,15 +38,11 @@ public sealed interface SourceMessage extends Message {
    *
    * @param nonce that of the {@link SinkMessage.Hello}, so that a delayed copy starts nothing
    * @param runId stored by the sink, so that a source whose disks went back in time can be detected
-   * @param firstStream whether the sink is new, and every other site follows the source; see {@code
-   *     TakeoverState#continuous}
    */
-  record Start(long nonce, long runId, Version position, boolean firstStream)
-      implements SourceMessage {
+  record Start(long nonce, long runId, Version position) implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       position.writeTo(writer.writeEnum(Type.START).writeLong(nonce).writeLong(runId));
-      writer.writeBoolean(firstStream);
     }
   }
 
@@ -75,16 +70,7 @@ public sealed interface SourceMessage extends Message {
       return new Stream(
           reader.readVarint(),
           reader.readBoolean() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty(),
-          reader.readNullable(
-              input ->
-                  new Mark(
-                      input.readVarint(),
-                      input.readVarint(),
-                      input.readInt(),
-                      input.readVarint(),
-                      input.readVarint(),
-                      input.readList(CoveredSite::readFrom),
-                      input.readNullable(list -> list.readList(UnfencedSite::readFrom)))),
+          reader.readNullable(Mark::readFrom),
           reader.getRemaining() > 0 && reader.readBoolean());
     }
 
@@ -92,17 +78,7 @@ public sealed interface SourceMessage extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.STREAM).writeVarint(changeCount).writeBoolean(checksum.isPresent());
       checksum.ifPresent(writer::writeInt);
-      writer.writeNullable(
-          mark,
-          (value, output) ->
-              output
-                  .writeVarint(value.probeMillis)
-                  .writeVarint(value.confirmedDistance)
-                  .writeInt(value.confirmingSinksHash)
-                  .writeVarint(value.pendingCount)
-                  .writeVarint(value.agreementAgeMillis)
-                  .writeList(value.coveredSites, CoveredSite::writeTo)
-                  .writeNullable(value.unfencedSites, Mark::writeSites));
+      writer.writeNullable(mark, Mark::writeTo);
       if (throttled) {
         writer.writeBoolean(throttled);
       }
@@ -117,31 +93,34 @@ public sealed interface SourceMessage extends Message {
    *     unknown
    * @param confirmingSinksHash identifies those sinks by {@code SinkSets.computeHash}, because the
    *     receiver may already know a newer one; that of the empty set if the distance is unknown
-   * @param pendingCount no sink lacks more than this many of the last changes, whatever their epoch
-   * @param agreementAgeMillis how long ago all sites were complete and followed this source
-   * @param coveredSites the sites that {@code pendingCount} and {@code agreementAgeMillis}
-   *     describe; empty if they are those of the session's previous mark
-   * @param unfencedSites the sites that may have acknowledged writes alone and have not answered
-   *     since; null if they are those of the session's previous mark
+   * @param sourceMillis the stream also holds every write acknowledged before this time on the
+   *     source's clock
+   * @param backwardStepMillis see {@link SourceTime}
+   * @param periods those of the source's history; null if they are those of the session's previous
+   *     mark
    */
   record Mark(
       long probeMillis,
       long confirmedDistance,
       int confirmingSinksHash,
-      long pendingCount,
-      long agreementAgeMillis,
-      List<CoveredSite> coveredSites,
-      @Nullable List<UnfencedSite> unfencedSites) {
-    private static void writeSites(List<UnfencedSite> sites, ByteWriter writer) {
-      writer.writeList(
-          sites, (site, output) -> output.writeString(site.name).writeVarint(site.ageMillis));
+      long sourceMillis,
+      long backwardStepMillis,
+      @Nullable List<SourcePeriod> periods) {
+    private static Mark readFrom(ByteReader reader) {
+      return new Mark(
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readInt(),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readNullable(list -> list.readList(SourcePeriod::readFrom)));
     }
-  }
 
-  /** A site of a {@link Mark}, with the age of the earliest write that it may hold alone. */
-  record UnfencedSite(String name, long ageMillis) {
-    private static UnfencedSite readFrom(ByteReader reader) {
-      return new UnfencedSite(reader.readString(), reader.readVarint());
+    private void writeTo(ByteWriter writer) {
+      writer.writeVarint(probeMillis).writeVarint(confirmedDistance).writeInt(confirmingSinksHash);
+      writer.writeVarint(sourceMillis).writeVarint(backwardStepMillis);
+      writer.writeNullable(
+          periods, (list, output) -> output.writeList(list, SourcePeriod::writeTo));
     }
   }
 

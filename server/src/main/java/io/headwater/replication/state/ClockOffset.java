@@ -20,7 +20,7 @@ public record ClockOffset(long originId, long offsetMillis, long backwardStepMil
 
   static final ClockOffset UNKNOWN = new ClockOffset(0, 0, 0);
 
-  static ClockOffset readFrom(ByteReader reader) {
+  public static ClockOffset readFrom(ByteReader reader) {
     return new ClockOffset(reader.readLong(), reader.readLong(), reader.readVarint());
   }
 

@@ -3,6 +3,7 @@ package io.headwater.replication.state;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.LinearHistory;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ public final class ExportProgress {
     this.ownEpochs = ownEpochs;
   }
 
-  static ExportProgress readFrom(ByteReader reader) {
-    return new ExportProgress(History.readFrom(reader), reader.readList(ByteReader::readLong));
+  static ExportProgress readFrom(ByteReader reader, int formatVersion) {
+    return new ExportProgress(
+        formatVersion < 4
+            ? LinearHistory.readFrom(reader).convertToTree()
+            : History.readFrom(reader),
+        reader.readList(ByteReader::readLong));
   }
 
   void writeTo(ByteWriter writer) {

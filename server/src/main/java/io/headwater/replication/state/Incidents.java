@@ -20,11 +20,11 @@ public final class Incidents {
   /** Whether {@link LostWriteMigration} has found nothing to move in this Raft term. Not stored. */
   public boolean migrated;
 
-  static Incidents readFrom(ByteReader reader) {
+  public static Incidents readFrom(ByteReader reader, int formatVersion) {
     var result = new Incidents();
     result.incidents.addAll(reader.readList(Incident::readFrom));
     result.currentEpoch = reader.readVarint();
-    result.export = reader.readNullable(ExportProgress::readFrom);
+    result.export = reader.readNullable(input -> ExportProgress.readFrom(input, formatVersion));
     return result;
   }
 

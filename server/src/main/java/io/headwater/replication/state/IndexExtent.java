@@ -52,7 +52,7 @@ public record IndexExtent(
     return new IndexExtent(start, end, keyCount, byteCount, extended);
   }
 
-  static IndexExtent readFrom(ByteReader reader) {
+  public static IndexExtent readFrom(ByteReader reader) {
     return new IndexExtent(
         Version.readFrom(reader),
         new QueueCursor(Version.readFrom(reader), reader.readVarint()),

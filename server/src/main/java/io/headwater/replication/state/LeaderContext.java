@@ -4,13 +4,12 @@ import io.headwater.partition.Leader;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Replica;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** What the replication classes of one partition share during one Raft term. */
 public record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
@@ -50,20 +49,25 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
     return state.sourceSite.equals(getConfig().siteName());
   }
 
-  /**
-   * Returns the claim to the partition's epoch, or null if the directive has another epoch and so
-   * does not tell whether it is followed.
-   */
-  public @Nullable EpochClaim findClaim() {
-    SiteDirective directive = getDirective();
-    return directive.epoch() == state.epoch
-        ? EpochClaim.createFollowed(directive.epoch(), directive.sourceSite())
-        : null;
+  /** Tells {@code remoteSite} the partition's promise. */
+  public void announceEpoch(String remoteSite) {
+    createChannel(remoteSite, 0)
+        .sendMessage(
+            new SinkMessage.Announce(state.history.getRootEpoch(), state.epoch, state.sourceSite));
   }
 
-  public void announceClaim(String remoteSite, EpochClaim claim) {
-    createChannel(remoteSite, 0)
-        .sendMessage(new SinkMessage.Announce(state.history.getRootEpoch(), claim));
+  /** Returns the evaluated positions. */
+  public GroupPositions getPositions() {
+    return new GroupPositions(state, leader.getState());
+  }
+
+  /** Returns the time of this source partition. */
+  public SourceTime readSourceTime() {
+    state.compensateClockStep(getClock());
+    return new SourceTime(
+        state.history.getLastEpoch(),
+        getClock().getWallTimeMillis(),
+        state.clockOffset.backwardStepMillis());
   }
 
   public Clock getClock() {
@@ -89,6 +93,12 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
 
   /** Returns the position through which this site may lack the tombstone of a deleted key. */
   public Version getTombstoneHorizon() {
-    return Version.max(state.inheritedHorizon, leader.getState().purgedThrough());
+    return Version.max(state.getInheritedHorizon(), leader.getState().purgedThrough());
+  }
+
+  /** Like {@link #getTombstoneHorizon()}, for the keys of {@code slotGroup}. */
+  public Version getTombstoneHorizon(int slotGroup) {
+    return Version.max(
+        state.groups.getValue(slotGroup).tombstoneHorizon(), leader.getState().purgedThrough());
   }
 }

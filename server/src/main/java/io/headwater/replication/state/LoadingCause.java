@@ -1,5 +1,6 @@
 package io.headwater.replication.state;
 
+import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,14 @@ public enum LoadingCause {
       "the source has lost this data; promote a sink or restore a backup. If `create` was interrupted, repeat it"),
   BEHIND_SINK("a sink holds writes that this source has lost; promote that sink"),
   FIRST_FULLSYNC("waiting for the first fullsync from the source"),
-  REPLICAS_LOST("most replicas have lost their data; waiting to catch up with the source"),
+  REPLICAS_LOST("this site has lost data; waiting to catch up with the source"),
   FORMER_DISKS(
       "these are former disks, whose replacement has served newer data; waiting to catch up with the source. To use them as they are, stop the nodes, delete their marker files SITE.NODE.served, and start them"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
-  RESTORING("a restore is loading a backup");
+  RESTORING("a restore is loading a backup"),
+  AWAITING_ADMISSION("the data is complete, and the site waits for its admission"),
+  AWAITING_FORK(
+      "this site is the candidate of a promotion that has not finished; repeat `promote` if it was interrupted");
 
   private final String description;
 
@@ -31,23 +35,31 @@ public enum LoadingCause {
   /** Returns null if the partition, whose applied state is {@code durable}, answers clients. */
   public static @Nullable LoadingCause findCause(LeaderContext context, ReplicationState durable) {
     SiteDirective directive = context.getDirective();
+    PartitionState applied = context.getAppliedState();
+    boolean localEpoch =
+        directive.sourceSite().equals(context.getConfig().siteName())
+            && directive.epoch() >= durable.epoch;
     if (context.getReplica().isWithheld()) {
       return FORMER_DISKS;
     }
-
     if (durable.hasData()) {
-      return context.getAppliedState().role() == Role.REJOINING ? REJOINING : null;
+      return applied.role() != Role.REJOINING ? null : localEpoch ? AWAITING_FORK : REJOINING;
     }
     if (durable.source.isBehindSink()) {
       return BEHIND_SINK;
     }
-    if (durable.restorePending && !durable.seeded) {
+    if (durable.restoreId != 0 && durable.history.isEmpty()) {
       return RESTORING;
     }
-    if (directive.sourceSite().equals(context.getConfig().siteName())
-        && directive.epoch() >= durable.epoch) {
+    if (localEpoch) {
+      if (durable.restoreId != 0 && directive.sourceSinceEpoch() == Epochs.NONE) {
+        return AWAITING_FORK;
+      }
       return directive.epoch() == Epochs.NONE ? NOT_CREATED : DATA_LOST;
     }
-    return durable.seeded ? REPLICAS_LOST : FIRST_FULLSYNC;
+    if (new GroupPositions(durable, applied).isExactInPromisedEpoch()) {
+      return AWAITING_ADMISSION;
+    }
+    return durable.takeover.ownEpochs.isEmpty() ? FIRST_FULLSYNC : REPLICAS_LOST;
   }
 }

@@ -87,14 +87,19 @@ public record ReplicationStatus(
       UnresolvedWrite.Counts unresolvedWrites) {}
 
   /**
-   * The loss window of a promotion.
+   * What a promotion may have lost.
    *
-   * @param completeThroughMillis the window's start if no awaited site was promoted too
-   * @param lossless whether the previous source has handed over all its writes
-   * @param lossStartMillis every write acknowledged before this time is present or superseded
-   * @param lossEndMillis the time of the promotion or, once the old source is fenced, of that
+   * @param completeThroughMillis the start of the window of {@code previousSource}
+   * @param lossStartMillis the earliest start of the windows, apart from {@code
+   *     removedSiteStartMillis}
+   * @param lossEndMillis their latest end
+   * @param sourceFenced whether they are all closed
+   * @param lossless whether {@code previousSource} has handed over all its writes, and no closed
+   *     window has any
    * @param removedSiteStartMillis by removed site that may still accept writes, the start of its
    *     own window
+   * @param windows one for each known epoch that the history cuts short or omits, those of earlier
+   *     promotions included
    */
   public record Promotion(
       String previousSource,
@@ -103,5 +108,22 @@ public record ReplicationStatus(
       long lossEndMillis,
       boolean sourceFenced,
       boolean lossless,
-      Map<String, Long> removedSiteStartMillis) {}
+      Map<String, Long> removedSiteStartMillis,
+      List<LossWindow> windows) {}
+
+  /**
+   * The period in which {@code sourceSite} may have acknowledged writes of {@code epoch} that are
+   * lost. It covers them on the clock of that site.
+   *
+   * @param endMillis the time of the promotion unless {@code closed}
+   * @param closed whether {@code sourceSite} has promised a higher epoch
+   * @param inherited whether an earlier promotion has reported it as closed
+   */
+  public record LossWindow(
+      long epoch,
+      String sourceSite,
+      long startMillis,
+      long endMillis,
+      boolean closed,
+      boolean inherited) {}
 }

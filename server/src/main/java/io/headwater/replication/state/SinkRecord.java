@@ -11,7 +11,7 @@ public final class SinkRecord {
   /**
    * A stream that the sink may have started, and the last position that it can have reached in it.
    */
-  record Run(long id, Version end) {
+  public record Run(long id, Version end) {
     /** The end of a run of the current leader. */
     static final Version OPEN_END = new Version(Long.MAX_VALUE, 0);
   }
@@ -29,8 +29,8 @@ public final class SinkRecord {
    */
   public long inheritedSequence;
 
-  /** Whether this source has added the sink to the deployment, and has started no stream to it. */
-  public boolean newMember;
+  /** Whether the sink serves no reads and has no vote, as of its last acknowledgement. */
+  public boolean learner;
 
   /**
    * Whether the queue lacks changes that the sink needs, and that overflow is counted or was none.
@@ -50,7 +50,7 @@ public final class SinkRecord {
    */
   public long resetId;
 
-  List<Run> runs = List.of();
+  public List<Run> runs = List.of();
 
   /** The sink's unresolved keys, as of its last acknowledgement. */
   public long lostWriteCount;
@@ -63,35 +63,25 @@ public final class SinkRecord {
    */
   public boolean tombstonesReleased;
 
-  static SinkRecord readFrom(ByteReader reader, int formatVersion) {
+  static SinkRecord readFrom(ByteReader reader) {
     SinkRecord record = new SinkRecord();
     record.completePosition = Version.readFrom(reader);
     record.streamPosition = Version.readFrom(reader);
     record.completeThroughMillis = reader.readVarint();
     record.backlogDropped = reader.readBoolean();
-    if (formatVersion < 4) {
-      var _ = reader.readBoolean();
-    }
-    record.aheadOfSource = formatVersion > 1 && reader.readBoolean();
+
+    record.aheadOfSource = reader.readBoolean();
     record.overflowCount = reader.readVarint();
     record.fullsyncCount = reader.readVarint();
     record.fullsyncKeysSent = reader.readVarint();
     record.lastFullsyncMillis = reader.readVarint();
     record.resetId = reader.readVarint();
     record.runs = reader.readList(input -> new Run(input.readLong(), Version.readFrom(input)));
-    if (formatVersion > 1) {
-      record.lostWriteCount = reader.readVarint();
-      record.conflictCount = reader.readVarint();
-      record.tombstonesReleased = reader.readBoolean();
-    }
-    if (formatVersion > 2) {
-      record.inheritedSequence = reader.readVarint();
-      record.newMember = reader.readBoolean();
-    }
-    if (formatVersion == 3) {
-      var _ = reader.readVarint();
-      var _ = reader.readVarint();
-    }
+    record.lostWriteCount = reader.readVarint();
+    record.conflictCount = reader.readVarint();
+    record.tombstonesReleased = reader.readBoolean();
+    record.inheritedSequence = reader.readVarint();
+    record.learner = reader.readBoolean();
     return record;
   }
 
@@ -106,7 +96,7 @@ public final class SinkRecord {
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
-    writer.writeVarint(inheritedSequence).writeBoolean(newMember);
+    writer.writeVarint(inheritedSequence).writeBoolean(learner);
   }
 
   /** Returns the sequence number above which the sink may lack changes. */
@@ -136,6 +126,5 @@ public final class SinkRecord {
     kept.removeIf(run -> run.id != currentRunId);
     kept.add(new Run(newRunId, Run.OPEN_END));
     runs = kept;
-    newMember = false;
   }
 }

@@ -10,17 +10,19 @@ import java.util.stream.Collectors;
 public final class SinkSets {
   private SinkSets() {}
 
-  /** Returns all sites but the source. {@code localSite} is the site of {@code directive}. */
+  /** Returns all members but the source. {@code localSite} is the site of {@code directive}. */
   public static Set<String> listSinks(SiteDirective directive, String localSite) {
     return directive.remoteSites().stream()
+        .filter(SiteDirective.RemoteSite::member)
         .map(site -> site.name().equals(directive.sourceSite()) ? localSite : site.name())
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the sinks that have confirmed every change through {@code position}. */
+  /** Returns the voters that have confirmed every change through {@code position}. */
   public static Set<String> listCompleteSinks(ReplicationState state, Version position) {
 
     return state.source.sinks.entrySet().stream()
+        .filter(sink -> !sink.getValue().learner)
         .filter(sink -> !position.isAfter(sink.getValue().completePosition))
         .map(Map.Entry::getKey)
         .collect(Collectors.toUnmodifiableSet());

@@ -3,8 +3,6 @@ package io.headwater.replication.state;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.CoveredSite;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,10 +19,10 @@ public final class SourceState {
   /**
    * The last record of each removed sink. Its runs tell whether this source has all that it holds.
    */
-  private final Map<String, SinkRecord> removedSinks = new TreeMap<>();
+  public final Map<String, SinkRecord> removedSinks = new TreeMap<>();
 
   /** By sink, the position at which it was added, until its first stream. */
-  private final Map<String, Version> additionPositions = new TreeMap<>();
+  public final Map<String, Version> additionPositions = new TreeMap<>();
 
   /** A directive with a lower revision may lack an added sink. */
   public long additionRevision;
@@ -47,7 +45,7 @@ public final class SourceState {
   public SinkRecord addSink(String sinkName, Version position) {
     SinkRecord record = new SinkRecord();
     SinkRecord removed = removedSinks.remove(sinkName);
-    record.newMember = removed == null;
+
     if (removed != null) {
       record.runs = removed.runs;
       record.streamPosition = removed.streamPosition;
@@ -69,12 +67,6 @@ public final class SourceState {
     additionPositions.remove(sinkName);
   }
 
-  /** Returns whether {@code sinkName} confirmed a position in {@code epoch} before its removal. */
-  public boolean wasRemovedAfterConfirming(String sinkName, long epoch) {
-    SinkRecord record = removedSinks.get(sinkName);
-    return record != null && record.completePosition.epoch() == epoch;
-  }
-
   /** Forgets all sinks, at a site that is no longer the source. */
   public void clearSinks() {
     sinks.clear();
@@ -82,29 +74,32 @@ public final class SourceState {
     additionPositions.clear();
   }
 
-  void readMembershipFields(ByteReader reader, int formatVersion) {
-    reader
-        .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input, formatVersion)))
-        .forEach(sink -> removedSinks.put(sink.getKey(), sink.getValue()));
+  void readFrom(ByteReader reader) {
+    for (Map<String, SinkRecord> records : List.of(sinks, removedSinks)) {
+      reader
+          .readList(input -> Map.entry(input.readString(), SinkRecord.readFrom(input)))
+          .forEach(sink -> records.put(sink.getKey(), sink.getValue()));
+    }
     reader
         .readList(input -> Map.entry(input.readString(), Version.readFrom(input)))
         .forEach(sink -> additionPositions.put(sink.getKey(), sink.getValue()));
     additionRevision = reader.readVarint();
+    drainRevision = reader.readVarint();
+    activeMillis = reader.readVarint();
+    changeIndex = IndexExtent.readFrom(reader);
   }
 
-  void writeMembershipFields(ByteWriter writer) {
-    writer.writeList(
-        removedSinks.entrySet(),
-        (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
+  void writeTo(ByteWriter writer) {
+    for (Map<String, SinkRecord> records : List.of(sinks, removedSinks)) {
+      writer.writeList(
+          records.entrySet(),
+          (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
+    }
     writer.writeList(
         additionPositions.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
-    writer.writeVarint(additionRevision);
-  }
-
-  /** Returns whether this source has started no stream to the added sink {@code sinkName}. */
-  public boolean isAdding(String sinkName) {
-    return additionPositions.containsKey(sinkName);
+    writer.writeVarint(additionRevision).writeVarint(drainRevision).writeVarint(activeMillis);
+    changeIndex.writeTo(writer);
   }
 
   /** Returns whether this source has lost writes that one of its sinks holds. */
@@ -115,21 +110,5 @@ public final class SourceState {
       }
     }
     return false;
-  }
-
-  /** Returns the sinks and {@code localSite}. */
-  public List<CoveredSite> listCoveredSites(String localSite) {
-    List<CoveredSite> sites = new ArrayList<>();
-    sites.add(new CoveredSite(localSite, /* progressKnown= */ true));
-    sinks.forEach(
-        (name, sink) -> sites.add(new CoveredSite(name, sink.completeThroughMillis != 0)));
-    return sites;
-  }
-
-  /** Returns the sequence number, at most {@code limit}, through which all sinks are complete. */
-  public long getConfirmedSequence(long limit) {
-    return sinks.values().stream()
-        .mapToLong(SinkRecord::getConfirmedSequence)
-        .reduce(limit, Math::min);
   }
 }

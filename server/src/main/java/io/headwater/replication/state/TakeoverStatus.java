@@ -7,17 +7,22 @@ import java.util.function.Predicate;
  * What a promotion, a switchover or a conflict of epochs needs to know about one partition.
  *
  * @param peers the sinks of a source, or the source of a sink that has a session
- * @param holdsOwnWrites whether it may hold writes from its time as a source that it has not
- *     exported
- * @param holdsOnlyBackup whether it is a seeded sink whose first fullsync has not finished
- * @param forecast the widest loss window that a promotion can report if it starts now
+ * @param learner whether it serves no client and has no vote
+ * @param exact whether all slot groups are at the stream position, and that is in the promised
+ *     epoch
+ * @param source whether it has forked its promised epoch
+ * @param rootEpoch the first epoch of its history, or {@code Epochs.NONE}
+ * @param resetId that of the last reset that it has begun, or 0
  */
 public record TakeoverStatus(
     ReplicationStatus replication,
     List<Peer> peers,
-    boolean holdsOwnWrites,
-    boolean holdsOnlyBackup,
-    ReplicationStatus.Promotion forecast) {
+    boolean learner,
+    boolean exact,
+    boolean source,
+    long quarantinedKeyCount,
+    long rootEpoch,
+    long resetId) {
 
   /**
    * The site at the other end of a stream.

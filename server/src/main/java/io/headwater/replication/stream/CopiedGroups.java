@@ -5,18 +5,17 @@ import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.state.HeldGroup;
 import io.headwater.replication.state.LeaderContext;
 
 /**
- * The {@code groups} that a candidate copies from a donor, which is frozen at {@code position} of
- * {@code history}. An equal hash only holds a group: a candidate that served copied data before its
- * fork could lose that data to the next promotion.
+ * The {@code groups} that a candidate copies from a donor, which is frozen at {@code position}. An
+ * equal hash only holds a group: a candidate that served copied data before its fork could lose
+ * that data to the next promotion.
  */
 public record CopiedGroups(
-    LeaderContext context, InboundBatches batches, History history, Version position, long groups)
+    LeaderContext context, InboundBatches batches, Version position, long groups)
     implements RepairTarget {
   @Override
   public Version getPosition() {
@@ -30,29 +29,18 @@ public record CopiedGroups(
 
   @Override
   public Version getCommonPosition(int group) {
-    Version ownPosition =
-        context
-            .state()
-            .coverage
-            .getCompletePosition(
-                LeafRange.getSlotGroupLeaves(group).start(),
-                context.leader().getState().position());
-    return Version.min(ownPosition, context.state().history.findCommonPrefix(history));
+    return context.state().coverage.getGroupPosition(group, context.leader().getState().position());
   }
 
   @Override
   public boolean containsVersion(int group, Version version) {
-    return history.containsVersion(version) && !version.isAfter(position);
+    return !context.state().isDivergent(group, version);
   }
 
   @Override
   public void requireRepairable(Key key) {
     requireCopied(LeafRange.getSlotGroupLeaves(key.getSlotGroup()));
   }
-
-  /** The horizon takes effect with the fork, which finds it in the {@link HeldGroup}. */
-  @Override
-  public void inheritHorizon(Version tombstoneHorizon) {}
 
   @Override
   public void recordEquality(LeafRange range, Version tombstoneHorizon) {

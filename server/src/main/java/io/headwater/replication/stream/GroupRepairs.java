@@ -3,9 +3,7 @@ package io.headwater.replication.stream;
 import io.headwater.partition.UndoLog;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
-import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.DivergedKeys;
 import io.headwater.replication.state.HeldGroup;
 import io.headwater.replication.state.LeaderContext;
@@ -83,7 +81,7 @@ public record GroupRepairs(LeaderContext context) {
    */
   boolean keepsPublishedState(Key key) {
     return SlotGroups.containsKey(context.leader().getState().getUnpublishedGroups(), key)
-        || hasPosition(key.getSlotGroup());
+        || context.state().hasPosition(key.getSlotGroup());
   }
 
   /** Adds a change to the repair of its group, and returns the size of the state that it keeps. */
@@ -94,16 +92,5 @@ public record GroupRepairs(LeaderContext context) {
     }
     context.leader().changeKey(key, next, delta);
     return 0;
-  }
-
-  private boolean hasPosition(int group) {
-    Version position =
-        context
-            .state()
-            .coverage
-            .getCompletePosition(
-                LeafRange.getSlotGroupLeaves(group).start(),
-                context.leader().getState().position());
-    return context.state().seeded || !position.equals(Version.ZERO);
   }
 }

@@ -22,9 +22,6 @@ public interface RepairTarget {
   /** Throws {@link MalformedDataException} unless the sender may repair {@code key}. */
   default void requireRepairable(Key key) {}
 
-  /** Notes that repairs may omit the sender's tombstones through {@code tombstoneHorizon}. */
-  void inheritHorizon(Version tombstoneHorizon);
-
   /** The hash of {@code range}, with its unpublished changes, equals the sender's. */
   void recordEquality(LeafRange range, Version tombstoneHorizon);
 

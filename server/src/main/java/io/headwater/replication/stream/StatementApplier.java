@@ -239,7 +239,9 @@ public final class StatementApplier {
     // Without the base, the sink has missed changes of the key, and any of them may be
     // transactional. During the first fullsync, even a creation can follow a transaction's delete.
     boolean historyUnknown =
-        hasGap(key) && (!hasBase || (baseVersion == null && !context.state().seeded));
+        hasGap(key)
+            && (!hasBase
+                || (baseVersion == null && !context.state().hasPosition(key.getSlotGroup())));
     Version lastTransaction =
         KeyMetadata.computeLastTransaction(
             held, statement.version(), historyUnknown || statement.transactional());

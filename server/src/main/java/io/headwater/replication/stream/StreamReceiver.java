@@ -5,8 +5,10 @@ import io.headwater.link.Statement;
 import io.headwater.partition.PartitionState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -42,8 +44,6 @@ public final class StreamReceiver {
   private final ReplicationState state;
   private final long openNanos;
 
-  private List<String> unfencedSites = List.of();
-
   public StreamReceiver(
       LeaderContext context,
       MarkListener listener,
@@ -65,6 +65,7 @@ public final class StreamReceiver {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
 
+    boolean learner = state.learner;
     return () ->
         new SinkMessage.Ack(
             endOffset,
@@ -73,7 +74,8 @@ public final class StreamReceiver {
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
             needsTombstones.getAsBoolean(),
             state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
-            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT));
+            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
+            learner);
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */
@@ -104,23 +106,6 @@ public final class StreamReceiver {
     batches.requireEntry();
   }
 
-  /** The source measured the ages after {@code probeTime}, so no start is too late. */
-  private void recordUnfencedSites(List<SourceMessage.UnfencedSite> sites, Watermark probeTime) {
-    unfencedSites = sites.stream().map(SourceMessage.UnfencedSite::name).toList();
-    for (SourceMessage.UnfencedSite site : sites) {
-      long sinceMillis = Math.max(0, probeTime.wallMillis() - site.ageMillis());
-      if (state.takeover.unfencedSinceMillis.putIfAbsent(site.name(), sinceMillis) == null) {
-        batches.requireEntry();
-      }
-    }
-  }
-
-  /** Every site has confirmed a position of this epoch, unless the source has removed it. */
-  private void recordConfirmedEpoch() {
-    state.takeover.unfencedSources.clear();
-    state.takeover.unfencedSinceMillis.keySet().retainAll(unfencedSites);
-  }
-
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
@@ -128,30 +113,23 @@ public final class StreamReceiver {
     Watermark time =
         Watermark.convertNanoTime(
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
-    if (mark.unfencedSites() != null) {
-      recordUnfencedSites(mark.unfencedSites(), time);
+    if (mark.periods() != null) {
+      History known = state.history;
+      state.history = known.mergePeriods(mark.periods());
+      if (!state.history.equals(known)) {
+        batches.requireEntry();
+      }
     }
     if (mark.confirmedDistance() > 0) {
-      recordConfirmedEpoch();
+
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }
-    // The source measured the age after the probe was sent.
-    state.agreementMillis = Math.max(0, time.wallMillis() - mark.agreementAgeMillis());
-    state.sink.confirmedSequence = position.sequence() - mark.pendingCount();
-    if (!mark.coveredSites().isEmpty() && !mark.coveredSites().equals(state.sink.coveredSites)) {
-      state.sink.coveredSites = mark.coveredSites();
-      batches.requireEntry();
-    }
-    // All sites have followed the source since this session began.
-    state.takeover.continuous |= mark.agreementAgeMillis() <= mark.probeMillis();
     if (!state.coverage.hasGap()) {
-      if (state.entriesLost) {
-        // The probe was sent after the loss, so the stream now holds everything shown before it.
-        state.entriesLost = false;
-        batches.requireEntry();
-      }
       if (listener.proposeCompleteThrough(time, batches.isEntryRequired())) {
+        state.sink.sourceTime =
+            new SourceTime(position.epoch(), mark.sourceMillis(), mark.backwardStepMillis());
+        state.sink.sourceClockLeadMillis = Math.max(0, mark.sourceMillis() - time.wallMillis());
         batches.requireEntry();
       }
       batches.runAfterCommit(() -> listener.setCompleteThrough(time));

@@ -7,16 +7,16 @@ import io.headwater.partition.Change;
 import io.headwater.partition.ChangeQueue;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.CoveredSite;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SinkSets;
-import io.headwater.replication.state.Watermark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class StreamSender implements RepairStream {
     }
   }
 
-  private record PendingMark(Version position, long probeMillis) {}
+  private record PendingMark(Version position, long probeMillis, SourceTime time) {}
 
   private final LeaderContext context;
   private final SendWindow window;
@@ -81,13 +81,7 @@ public final class StreamSender implements RepairStream {
   private boolean blocked;
   private boolean sending;
 
-  private List<CoveredSite> sentSites = List.of();
-  private List<String> sentUnfencedSites = List.of();
-
-  /** The agreement of the last mark, on this site's clock and on that of the sink's probes. */
-  private long sentAgreementMillis;
-
-  private long agreementProbeMillis = Long.MIN_VALUE;
+  private List<SourcePeriod> sentPeriods = List.of();
 
   /** The coverage of {@code hello} must include the gap that a move to {@code start} leaves. */
   public StreamSender(
@@ -141,11 +135,11 @@ public final class StreamSender implements RepairStream {
     return insertions.getLast();
   }
 
-  public void addMark(Version position, long probeMillis) {
+  public void addMark(Version position, long probeMillis, SourceTime time) {
     if (marks.size() == MAX_MARKS) {
       marks.removeLast();
     }
-    marks.add(new PendingMark(position, probeMillis));
+    marks.add(new PendingMark(position, probeMillis, time));
   }
 
   @Override
@@ -328,53 +322,15 @@ public final class StreamSender implements RepairStream {
         known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
         SinkSets.computeHash(
             known ? SinkSets.listCompleteSinks(context.state(), confirmed) : Set.of()),
-        sentPosition.sequence()
-            - context.state().source.getConfirmedSequence(sentPosition.sequence()),
-        computeAgreementAge(reached.probeMillis),
-        takeChangedSites(),
-        takeUnfencedSites());
+        reached.time.wallMillis(),
+        reached.time.backwardStepMillis(),
+        takeChangedPeriods());
   }
 
-  /** See {@link SourceMessage.Mark#unfencedSites}. */
-  private @Nullable List<SourceMessage.UnfencedSite> takeUnfencedSites() {
-    List<String> previousSites = sentUnfencedSites;
-    sentUnfencedSites = List.copyOf(context.state().takeover.unfencedSinceMillis.keySet());
-    if (sentUnfencedSites.equals(previousSites)) {
-      return null;
-    }
-    return context.state().takeover.unfencedSinceMillis.entrySet().stream()
-        .map(
-            site ->
-                new SourceMessage.UnfencedSite(
-                    site.getKey(),
-                    Watermark.convertWallTime(site.getValue(), context.getClock())
-                        .getAgeMillis(context.getClock())))
-        .toList();
-  }
-
-  /** See {@link SourceMessage.Mark#coveredSites}. */
-  private List<CoveredSite> takeChangedSites() {
-    List<CoveredSite> previousSites = sentSites;
-    sentSites = context.state().source.listCoveredSites(context.getConfig().siteName());
-    return sentSites.equals(previousSites) ? List.of() : sentSites;
-  }
-
-  /**
-   * The sink subtracts the result from {@code probeMillis}. That difference falls only if this
-   * source has withdrawn its agreement, so a slower link does not widen a forecast loss window.
-   */
-  private long computeAgreementAge(long probeMillis) {
-    context.state().compensateClockStep(context.getClock());
-    long agreementMillis = context.state().agreementMillis;
-    long ageMillis =
-        Watermark.convertWallTime(agreementMillis, context.getClock())
-            .getAgeMillis(context.getClock());
-    boolean withdrawn =
-        agreementMillis < sentAgreementMillis
-            || Watermark.isInFuture(agreementMillis, context.getClock());
-    agreementProbeMillis =
-        Math.max(probeMillis - ageMillis, withdrawn ? Long.MIN_VALUE : agreementProbeMillis);
-    sentAgreementMillis = agreementMillis;
-    return Math.max(0, probeMillis - agreementProbeMillis);
+  /** See {@link SourceMessage.Mark#periods}. */
+  private @Nullable List<SourcePeriod> takeChangedPeriods() {
+    List<SourcePeriod> previousPeriods = sentPeriods;
+    sentPeriods = context.state().history.periods();
+    return sentPeriods.equals(previousPeriods) ? null : sentPeriods;
   }
 }

@@ -26,20 +26,13 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
 
   @Override
   public Version getCommonPosition(int group) {
-    return context
-        .state()
-        .coverage
-        .getCompletePosition(LeafRange.getSlotGroupLeaves(group).start(), getPosition());
+    return context.state().coverage.getGroupPosition(group, getPosition());
   }
 
   @Override
   public boolean containsVersion(int group, Version version) {
-    return context.state().history.containsVersion(version);
-  }
-
-  @Override
-  public void inheritHorizon(Version tombstoneHorizon) {
-    context.state().inheritHorizon(tombstoneHorizon);
+    return context.state().history.containsVersion(group, version)
+        && !context.state().isDivergent(group, version);
   }
 
   @Override
@@ -49,12 +42,11 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
       return;
     }
     batches.requireEntry();
-    inheritHorizon(tombstoneHorizon);
+
     new GroupRepairs(context).publishGroups(range.getSlotGroups());
-    state.coverage.closeGap(range);
+    context.getPositions().closeGap(range);
     if (!state.coverage.hasGap()) {
-      state.seeded = true;
-      state.restorePending = false;
+
       PartitionState partition = context.leader().getState();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
       finishExport();
@@ -73,7 +65,7 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
     if ((state.incidents.export != null || !state.takeover.ownEpochs.isEmpty())
         && !state.coverage.hasGap()
         && context.leader().getState().isSettled()) {
-      state.takeover.forgetOwnEpochs();
+      state.takeover.ownEpochs.clear();
       LostWriteExporter.finishExport(context);
       batches.requireEntry();
     }

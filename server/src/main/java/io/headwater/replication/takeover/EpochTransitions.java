@@ -1,213 +1,301 @@
 package io.headwater.replication.takeover;
 
-import io.headwater.config.CatchUp;
 import io.headwater.partition.PartitionState;
+import io.headwater.partition.QueueCursor;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPosition;
+import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.ChangeIndex;
+import io.headwater.replication.state.GroupPositions;
+import io.headwater.replication.state.GroupState;
 import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.SinkProgress;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.SiteDirective.KnownEpoch;
 import io.headwater.replication.stream.GroupRepairs;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** The changes of a partition's durable state when it accepts a higher epoch. */
+/**
+ * The changes of a partition's role and epoch. Each changes the evaluated state, and its caller
+ * commits that in one log entry.
+ */
 public final class EpochTransitions {
   private EpochTransitions() {}
 
-  /**
-   * Changes the evaluated state; the caller commits it.
-   *
-   * @param clockStepMillis how far the wall clock has been set back since the partition was last
-   *     complete. A loss window spans the readings from before and after that step.
-   */
-  public static void changeEpoch(
-      LeaderContext context, long epoch, String sourceSite, long clockStepMillis) {
+  /** Fences all epochs below that of {@code directive}, and freezes the partition's positions. */
+  public static void promiseEpoch(LeaderContext context, SiteDirective directive) {
+    ReplicationState state = context.state();
     new GroupRepairs(context).discardChanges();
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
-    ReplicationState state = context.state();
-
     state.compensateClockStep(context.getClock());
+    closeUnforkedPeriods(context, directive);
     if (context.leader().getState().role() == Role.SOURCE) {
-      state.sink.coveredSites = state.source.listCoveredSites(context.getConfig().siteName());
-    }
-    if (!state.sink.coversAllSites(context.getDirective())) {
-      state.agreementMillis = 0;
-    }
-    boolean promoted = sourceSite.equals(context.getConfig().siteName());
-    boolean passesUnknownEpoch = passesUnknownEpoch(context, epoch, promoted);
-    // A site that was filled since the last agreement has missed the earlier changes of source.
-    boolean missedEpochs = promoted && !state.takeover.continuous && !state.history.isEmpty();
-    boolean keepsWindow =
-        promoted && context.leader().getState().role() == Role.SOURCE && !passesUnknownEpoch;
-    boolean replacesSource =
-        promoted && !context.isSourceSite() && !state.history.isEmpty() && !state.restorePending;
-    if (promoted) {
-      becomeSource(context, epoch, passesUnknownEpoch);
-      state.takeover.lossEndMillis += clockStepMillis;
-    } else if (context.leader().getState().role() == Role.SOURCE) {
-      fenceSource(context, sourceSite);
-    } else {
-      // The new source may have acknowledged writes while this site still followed the old one.
-      state.sink.completeThroughMillis =
-          Math.min(state.sink.completeThroughMillis, state.agreementMillis);
+      fenceSource(context, directive);
+    } else if (listLaterEpochs(state, directive).anyMatch(known -> isForced(state, known))) {
+      // That source may have acknowledged writes while this site still followed the old one.
+      state.sink.completeThroughMillis = 0;
     }
     state.source.drainRevision = 0;
-    Set<String> unfencedSources = state.takeover.unfencedSources;
-    if (passesUnknownEpoch || missedEpochs) {
-      context.getDirective().remoteSites().forEach(site -> unfencedSources.add(site.name()));
+    state.epoch = directive.epoch();
+    state.sourceSite = directive.sourceSite();
+  }
+
+  /** Returns whether the partition is a source that continues in the epoch of {@code directive}. */
+  public static boolean isRaise(LeaderContext context, SiteDirective directive) {
+    return directive.sourceSite().equals(context.getConfig().siteName())
+        && directive.sourceSinceEpoch() != Epochs.NONE
+        && context.state().epoch >= directive.sourceSinceEpoch()
+        && context.leader().getState().role() == Role.SOURCE;
+  }
+
+  /** Continues a source in the epoch of {@code directive}, with its position and its queue. */
+  public static void raiseEpoch(LeaderContext context, SiteDirective directive) {
+    ReplicationState state = context.state();
+    PartitionState partition = context.leader().getState();
+    SourceTime time = context.readSourceTime();
+    var branch =
+        new History.Branch(
+            directive.epoch(),
+            (int) context.createRandomId(),
+            SlotGroupMap.computeValues(context.getPositions()::getPosition),
+            time);
+    closeOwnPeriod(context);
+    closeUnforkedPeriods(context, directive);
+    state.history =
+        LossWindows.markReportedPeriods(
+            LossWindows.addKnownEpochs(state.history, directive.knownEpochs())
+                .appendBranch(branch)
+                .mergePeriods(
+                    List.of(
+                        SourcePeriod.createOpen(
+                            directive.epoch(), state.sourceSite, time.wallMillis()))));
+    state.epoch = directive.epoch();
+    state.takeover.ownEpochs.add(state.epoch);
+    state.source.sinks.values().forEach(record -> record.closeRuns(partition.position()));
+    enterBranch(context, branch, partition.queueStart());
+  }
+
+  /** Makes a candidate the source. All groups of {@code choice} that it has copied must be held. */
+  public static void forkEpoch(
+      LeaderContext context,
+      PromotionRequest request,
+      Map<String, PartitionAnswer> answers,
+      DonorSelection.Choice choice) {
+    ReplicationState state = context.state();
+    GroupPositions positions = context.getPositions();
+    state.compensateClockStep(context.getClock());
+    state.groups =
+        SlotGroupMap.computeValues(
+            slotGroup -> {
+              HistoryPosition fork = choice.forks().getValue(slotGroup);
+              boolean copied =
+                  choice.copies().stream()
+                      .anyMatch(copy -> SlotGroups.containsGroup(copy.slotGroups(), slotGroup));
+              // What a learner has shown before is unknown.
+              return GroupState.createExact(
+                  state.learner ? fork : positions.getShownPosition(slotGroup),
+                  copied ? fork.version() : state.groups.getValue(slotGroup).tombstoneHorizon());
+            });
+    state.history =
+        LossWindows.forkHistory(
+            request,
+            answers,
+            choice,
+            (int) context.createRandomId(),
+            context.getClock().getWallTimeMillis());
+    new GroupRepairs(context).publishHeldGroups();
+    becomeSource(context);
+    var progress = new InheritedProgress(state, request, answers, choice);
+    for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
+      SinkRecord record = progress.createRecord(site.name());
+      record.resetId = site.resetId();
+      state.source.sinks.put(site.name(), record);
     }
-    if (!keepsWindow) {
-      unfencedSources.add(state.sourceSite);
-      unfencedSources.removeIf(site -> context.getDirective().findRemoteSite(site) == null);
-    }
-    if (replacesSource) {
-      // It may still accept writes even if another source has removed it.
-      unfencedSources.add(state.sourceSite);
-    }
-    long sinceMillis = Math.min(state.agreementMillis, state.sink.completeThroughMillis);
-    unfencedSources.forEach(
-        site -> state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis));
-    if (!sourceSite.equals(state.sourceSite)) {
-      state.sink.firstSourceEpoch = epoch;
-    }
-    state.epoch = epoch;
-    state.sourceSite = sourceSite;
   }
 
   /**
-   * Returns whether {@code epoch} shows that an epoch exists that this partition has not accepted:
-   * its number skips one, or an operator has promoted the current source. Any other site may be the
-   * source of that epoch. A restore's window starts at its backup instead.
+   * Makes a partition the source of {@code epoch} with whatever it holds, without asking any site.
+   * No repair may be pending.
    */
-  private static boolean passesUnknownEpoch(LeaderContext context, long epoch, boolean promoted) {
+  public static void createSource(LeaderContext context, long epoch) {
     ReplicationState state = context.state();
-    // A reset raises the epoch and keeps its identifier.
-    if (state.history.isEmpty()
-        || state.restorePending
-        || Epochs.hasSameIdentifier(epoch, state.epoch)) {
-      return false;
-    }
-    return Epochs.getNumber(epoch) > Epochs.getNumber(state.epoch) + 1
-        || (promoted && context.leader().getState().role() == Role.SOURCE);
-  }
-
-  private static void becomeSource(LeaderContext context, long epoch, boolean passesUnknownEpoch) {
-    ReplicationState state = context.state();
-    PartitionState partition = context.leader().getState();
     long nowMillis = context.getClock().getWallTimeMillis();
-    boolean takesOver = partition.role() != Role.SOURCE && !state.history.isEmpty();
-    if (state.history.isEmpty()) {
-      state.agreementMillis = nowMillis;
-      state.takeover.continuous = true;
-    }
+    GroupPositions positions = context.getPositions();
+    History.Branch root = state.history.findFirstBranch(state.history.getRootEpoch());
+    // A group without a position derives from nothing, but stays in its deployment.
+    HistoryPosition origin =
+        root == null ? HistoryPosition.ZERO : new HistoryPosition(root.getStart(), root.id());
+    var branch =
+        new History.Branch(
+            epoch,
+            (int) context.createRandomId(),
+            SlotGroupMap.computeValues(
+                slotGroup ->
+                    state.hasPosition(slotGroup) ? positions.getExactPosition(slotGroup) : origin),
+            state.sink.sourceTime);
+
+    state.epoch = epoch;
+    state.sourceSite = context.getConfig().siteName();
+    state.groups =
+        SlotGroupMap.createUniform(
+            GroupState.createExact(HistoryPosition.ZERO, state.getInheritedHorizon()));
+    History base = root == null ? new History(nowMillis, List.of(), List.of()) : state.history;
     state.history =
-        state.history.createBranch(
-            epoch, state.coverage.getCompletePosition(partition.position()), nowMillis);
-    // The count of pending writes is a difference of sequence numbers, so these changes need some.
-    long startSequence = partition.position().sequence() + state.getDivergentChangeCount();
-    state.coverage.closeGap(LeafRange.ALL);
-    state.seeded = true;
-    // An epoch that keeps its identifier is a raised one, and no sink has followed another since.
-    boolean raisesEpoch =
-        partition.role() == Role.SOURCE && Epochs.hasSameIdentifier(epoch, state.epoch);
-    boolean keepsQueue = raisesEpoch && context.getConfig().catchUp() == CatchUp.REPLAY;
-    if (!raisesEpoch) {
-      state.source.activeMillis = nowMillis;
-    }
-
-    if (partition.role() != Role.SOURCE) {
-      state.incidents.closeCurrentIncident();
-      state.takeover.unexportedEpochs.addAll(state.takeover.ownEpochs);
-      state.takeover.lastForeignPosition = partition.position();
-      state.takeover.ownEpochs.clear();
-    }
-    state.takeover.ownEpochs.add(epoch);
-    if (takesOver) {
-      LossWindows.openWindow(state, state.sourceSite, state.sink.completeThroughMillis, nowMillis);
-      for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
-        SinkRecord record = new SinkRecord();
-        record.resetId = site.resetId();
-        if (state.sink.isProgressKnown(site.name())) {
-          record.inheritedSequence =
-              Math.min(
-                  state.sink.confirmedSequence,
-                  state.history.branches().getLast().fork().sequence());
-          record.completeThroughMillis =
-              Math.min(state.sink.completeThroughMillis, state.agreementMillis);
-        }
-        state.source.sinks.put(site.name(), record);
-      }
-    } else if (state.takeover.previousSource.isEmpty() && Epochs.getNumber(epoch) > 1) {
-      LossWindows.openWindow(state, context.getConfig().siteName(), nowMillis, nowMillis);
-    }
-    if (passesUnknownEpoch) {
-      // The unknown epoch began after all sites last followed one source.
-      long startMillis = takesOver ? state.takeover.lossStartMillis : nowMillis;
-      LossWindows.openWindow(
-          state,
-          state.takeover.previousSource,
-          Math.min(startMillis, state.agreementMillis),
-          nowMillis);
-    }
-    SiteDirective directive = context.getDirective();
-    boolean selfPromoted = directive.epoch() == epoch;
-    state.takeover.handedOver =
-        takesOver && !selfPromoted && !passesUnknownEpoch && !state.restorePending;
-    state.takeover.earliestRivalMillis =
-        state.takeover.unreachedSites.isEmpty()
-            ? state.agreementMillis
-            : Math.min(state.takeover.earliestRivalMillis, state.agreementMillis);
-    state.takeover.unreachedSites.addAll(state.source.sinks.keySet());
-    // The predecessor can have started another epoch only after the window's start.
-    state.takeover.unreachedSites.remove(state.sourceSite);
-
-    for (SinkRecord record : state.source.sinks.values()) {
-
-      record.backlogDropped |= !keepsQueue;
-      record.closeRuns(partition.position());
-    }
-    PartitionState promoted = partition.withRole(Role.SOURCE, new Version(epoch, startSequence));
-    context
-        .leader()
-        .setState(
-            promoted.withRetention((keepsQueue ? partition : promoted).queueStart(), Version.ZERO));
-    if (keepsQueue) {
-      // The index does not span epochs.
-      ChangeIndex.restartIndex(context, promoted.getQueueEnd());
-    }
+        LossWindows.markReportedPeriods(
+            base.appendBranch(branch)
+                .mergePeriods(
+                    List.of(SourcePeriod.createOpen(epoch, state.sourceSite, nowMillis))));
+    becomeSource(context);
   }
 
-  private static void fenceSource(LeaderContext context, String newSource) {
+  private static void becomeSource(LeaderContext context) {
+    ReplicationState state = context.state();
+    History.Branch branch = state.history.branches().getLast();
+    state.learner = false;
+    state.coverage.closeGap(LeafRange.ALL);
+    state.source.activeMillis = context.getClock().getWallTimeMillis();
+    state.takeover.ownEpochs.clear();
+    state.takeover.ownEpochs.add(branch.epoch());
+    state.takeover.formerSinks = List.of();
+    // A sink that is at the fork continues its stream without a gap.
+    Version fork = branch.forks().getValue(0).version();
+    Version queueStart =
+        branch.forks().isUniform() && !fork.equals(Version.ZERO) ? fork : branch.getStart();
+    enterBranch(
+        context, branch, new QueueCursor(queueStart, context.leader().getState().queueEndOffset()));
+  }
+
+  private static void enterBranch(
+      LeaderContext context, History.Branch branch, QueueCursor queueStart) {
+    PartitionState source = context.leader().getState().withRole(Role.SOURCE, branch.getStart());
+    context.leader().setState(source.withRetention(queueStart, Version.ZERO));
+    // The index does not span epochs.
+    ChangeIndex.restartIndex(context, source.getQueueEnd());
+  }
+
+  /**
+   * The source keeps serving reads only if the candidate is a voter that has all its writes. Any
+   * later promotion without force then keeps them too.
+   */
+  private static void fenceSource(LeaderContext context, SiteDirective directive) {
     ReplicationState state = context.state();
     PartitionState partition = context.leader().getState();
-    SinkRecord successor = state.source.sinks.get(newSource);
-    boolean lossless = successor != null && successor.completePosition.equals(partition.position());
-    state.sink.completeThroughMillis = state.agreementMillis;
-    state.sink.confirmedSequence =
-        state.source.getConfirmedSequence(partition.position().sequence());
-
-    if (lossless) {
-
-      state.takeover.forgetOwnEpochs();
-      state.takeover.lastForeignPosition = partition.position();
+    SinkRecord candidate = state.source.sinks.get(directive.sourceSite());
+    boolean drained =
+        candidate != null
+            && !candidate.learner
+            && candidate.completePosition.equals(partition.position())
+            && !state.source.isBehindSink();
+    SourceTime time = context.readSourceTime();
+    closeOwnPeriod(context);
+    // A site forks only after its last acknowledgement to this source.
+    state.sink.completeThroughMillis =
+        listLaterEpochs(state, directive)
+            .filter(known -> !known.sourceSite().equals(state.sourceSite))
+            .map(known -> state.source.sinks.get(known.sourceSite()))
+            .mapToLong(record -> record == null ? 0 : record.completeThroughMillis)
+            .reduce(time.wallMillis(), Math::min);
+    state.sink.sourceTime = time;
+    state.sink.sourceClockLeadMillis = 0;
+    state.takeover.formerSinks =
+        state.source.sinks.entrySet().stream()
+            .map(
+                sink ->
+                    new SinkProgress(
+                        sink.getKey(),
+                        sink.getValue().getConfirmedSequence(),
+                        new SourceTime(
+                            time.epoch(),
+                            sink.getValue().completeThroughMillis,
+                            time.backwardStepMillis())))
+            .toList();
+    if (state.source.isBehindSink()) {
+      state.learner = true;
+      state.sink.discardTimes();
     }
-
-    state.entriesLost |= state.source.isBehindSink();
     state.source.clearSinks();
     MissedRemovals.releaseRows(context);
-    state.takeover.unreachedSites.clear();
-    state.takeover.previousSource = "";
+    // It keeps its queue, which delimits the transactions among its lost writes.
     context
         .leader()
         .setState(
-            lossless
+            drained
                 ? partition.withRole(Role.SINK, partition.position())
                 : partition.beginRejoining());
+  }
+
+  private static void closeOwnPeriod(LeaderContext context) {
+    ReplicationState state = context.state();
+    Version position = context.leader().getState().position();
+    History.Branch first = Objects.requireNonNull(state.history.findFirstBranch(position.epoch()));
+    long lastSequence =
+        position.isAfter(first.getStart()) ? position.sequence() : SourcePeriod.NO_WRITES;
+    state.history =
+        state.history.mergePeriods(
+            List.of(
+                SourcePeriod.createOpen(position.epoch(), state.sourceSite, 0)
+                    .withEnd(context.getClock().getWallTimeMillis())
+                    .withLastSequence(
+                        state.source.isBehindSink()
+                            ? SourcePeriod.UNKNOWN_SEQUENCE
+                            : lastSequence)));
+  }
+
+  /**
+   * Records the epochs of which this site was the candidate, and which this voter has not forked.
+   */
+  private static void closeUnforkedPeriods(LeaderContext context, SiteDirective directive) {
+    ReplicationState state = context.state();
+    if (state.hasData()) {
+      state.history =
+          state.history.mergePeriods(
+              directive.knownEpochs().stream()
+                  .filter(
+                      known ->
+                          known.sourceSite().equals(context.getConfig().siteName())
+                              && known.epoch() >= state.epoch
+                              && known.epoch() < directive.epoch()
+                              && state.history.findFirstBranch(known.epoch()) == null)
+                  .map(
+                      known ->
+                          SourcePeriod.createOpen(
+                                  known.epoch(), known.sourceSite(), known.startMillis())
+                              .withEnd(context.getClock().getWallTimeMillis()))
+                  .toList());
+    }
+  }
+
+  /** Returns the epochs above the partition's promise, through that of {@code directive}. */
+  private static Stream<KnownEpoch> listLaterEpochs(
+      ReplicationState state, SiteDirective directive) {
+    List<KnownEpoch> later =
+        directive.knownEpochs().stream().filter(known -> known.epoch() > state.epoch).toList();
+    return later.stream().anyMatch(known -> known.epoch() == directive.epoch())
+        ? later.stream()
+        : Stream.concat(
+            later.stream(),
+            Stream.of(new KnownEpoch(directive.epoch(), directive.sourceSite(), 0)));
+  }
+
+  /**
+   * Returns whether another site may have forked {@code known} while this sink still followed its
+   * source.
+   */
+  private static boolean isForced(ReplicationState state, KnownEpoch known) {
+    return !Epochs.hasMajorityLevel(known.epoch()) && !known.sourceSite().equals(state.sourceSite);
   }
 }

@@ -1,186 +1,317 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus.LossWindow;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
+import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.Watermark;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains and reports the loss window of a partition. Any site that the source has not reached in
- * its epoch may have been promoted too, at the earliest at {@link
- * ReplicationState#agreementMillis}. The window includes that period until the site has answered
- * that it was not, and for good if the site may have forgotten it.
- *
- * <p>A window stays provisional if such a site is removed, and so covers all its later writes.
- * Later takeovers report a separate window for that site until it is added again, so that a site
- * which is lost for good does not widen theirs.
+ * Derives loss windows from a {@link History}. Each known epoch that the head's lineages cut short
+ * or omit has one. It starts at the time of the fork that left the epoch, or else with the epoch,
+ * and closes when its source has promised a higher epoch.
  */
 public final class LossWindows {
   private LossWindows() {}
 
-  static void openWindow(
-      ReplicationState state, String previousSource, long startMillis, long endMillis) {
-    state.takeover.previousSource = previousSource;
-    state.takeover.lossStartMillis = startMillis;
-    state.takeover.lossEndMillis = Math.max(startMillis, endMillis);
+  /** Returns the report of a promotion that forks {@code choice} at {@code nowMillis}. */
+  public static Promotion forecastPromotion(
+      PromotionRequest request,
+      Map<String, PartitionAnswer> answers,
+      DonorSelection.Choice choice,
+      long nowMillis) {
+    History history = forkHistory(request, answers, choice, /* branchId= */ 0, nowMillis);
+    return Objects.requireNonNull(
+        describePromotion(history, request.epoch(), request.members()::contains));
   }
 
-  /** {@code site} has accepted this source's epoch, so it acknowledges no further write. */
+  /** Returns the history in which the candidate of {@code request} continues {@code choice}. */
+  static History forkHistory(
+      PromotionRequest request,
+      Map<String, PartitionAnswer> allAnswers,
+      DonorSelection.Choice choice,
+      int branchId,
+      long nowMillis) {
+    Map<String, PartitionAnswer> answers = DonorSelection.selectRelatedAnswers(request, allAnswers);
+    var branch =
+        new History.Branch(
+            request.epoch(), branchId, choice.forks(), computeForkTime(request, answers, choice));
+    History history =
+        addKnownEpochs(choice.history(), request.knownEpochs())
+            .appendBranch(branch)
+            .mergePeriods(
+                List.of(
+                    SourcePeriod.createOpen(request.epoch(), request.candidateSite(), nowMillis)));
+    for (Map.Entry<String, PartitionAnswer> answer : answers.entrySet()) {
+      history = recordPositions(history, answer.getValue()::getPosition);
+      history = closePeriods(history, answer.getKey(), answer.getValue().promise(), nowMillis);
+    }
+    return markReportedPeriods(history);
+  }
+
+  /** At the source, records what {@code site} knows, and that it has promised this epoch. */
   public static void recordHello(LeaderContext context, String site, SinkMessage.Hello hello) {
     ReplicationState state = context.state();
-    boolean unfenced = state.takeover.unfencedSources.remove(site);
-    boolean unreached = state.takeover.unreachedSites.remove(site);
-    if (unfenced || unreached || state.source.isAdding(site)) {
-      inheritRemovedSites(
-          context, hello, unfenced || unreached ? state.takeover.earliestRivalMillis : 0);
-    }
-    boolean unknownEpoch = !state.history.containsEpoch(hello.history().getLastEpoch());
-    boolean mayHaveHadUnknownEpoch = unreached && (!hello.continuous() || unknownEpoch);
-    // An unfenced site other than the predecessor belongs to a window that never became final.
-    if (mayHaveHadUnknownEpoch || (unreached && unfenced)) {
-      state.takeover.lossStartMillis = getWidestStartMillis(state);
-    }
-    Long sinceMillis = state.takeover.unfencedSinceMillis.remove(site);
-    // Nothing is known of what an added site did before.
-    boolean added =
-        (!unreached || unknownEpoch) && state.source.isAdding(site) && !hello.history().isEmpty();
-    if ((sinceMillis != null || added)
-        && !unfenced
-        && !state.history.containsVersion(hello.position())) {
-      state.takeover.lossStartMillis =
-          Math.min(state.takeover.lossStartMillis, sinceMillis == null ? 0 : sinceMillis);
-      unfenced = true;
-    }
-    if (unfenced || mayHaveHadUnknownEpoch) {
-      state.takeover.lossEndMillis =
-          Math.max(state.takeover.lossEndMillis, context.getClock().getWallTimeMillis());
-      state.takeover.handedOver &=
-          !mayHaveHadUnknownEpoch && state.history.containsVersion(hello.position());
+    long nowMillis = context.getClock().getWallTimeMillis();
+    History known = state.history;
+    History merged =
+        closePeriods(known.mergePeriods(hello.periods()), site, state.epoch, nowMillis);
+    // A window that closes now ends no earlier on this site's clock either.
+    merged =
+        merged.updatePeriods(
+            period ->
+                period.isClosed() && period.reportedEpoch() == Epochs.NONE
+                    ? period.withEnd(Math.max(period.endMillis(), nowMillis))
+                    : period);
+    state.history = markReportedPeriods(merged);
+    if (!state.history.equals(known)) {
+      context.commitState(() -> {});
     }
   }
 
   /**
-   * Records the unfenced removed sites of {@code hello} that this source has not heard of, as after
-   * a restore of an older backup.
+   * Returns {@code history} with the writes that the slot groups at {@code positions} prove lost.
    */
-  private static void inheritRemovedSites(
-      LeaderContext context, SinkMessage.Hello hello, long sinceMillis) {
-    ReplicationState state = context.state();
-    for (String site : hello.unfencedSites()) {
-      // The sender may have missed that the predecessor has answered this source.
-      boolean tracked = site.equals(state.takeover.previousSource);
-      // A site that has confirmed this epoch was fenced after every epoch that the sender missed.
-      if (!tracked
-          && !state.source.wasRemovedAfterConfirming(site, state.epoch)
-          && !site.equals(context.getConfig().siteName())
-          && !state.source.sinks.containsKey(site)) {
-        state.takeover.unfencedSinceMillis.putIfAbsent(site, sinceMillis);
+  public static History recordPositions(History history, IntFunction<HistoryPosition> positions) {
+    History result = history;
+    for (int slotGroup : SlotGroupMap.listSlotGroups().toArray()) {
+      HistoryPosition position = positions.apply(slotGroup);
+      Version common = history.findCommonPosition(slotGroup, history.getHead(), position).version();
+      History.Branch branch = history.findFirstBranch(position.getEpoch());
+      if (branch == null
+          || common.equals(position.version())
+          || !position.version().isAfter(branch.getStart())) {
+        continue;
+      }
+      boolean rolledBack =
+          common.epoch() == position.getEpoch()
+              && history.containsVersion(slotGroup, common.getNext());
+      result =
+          result.updatePeriods(
+              period ->
+                  period.epoch() != position.getEpoch()
+                      ? period
+                      : (rolledBack ? period.withRollback() : period)
+                          .withLastSequence(
+                              Math.max(period.lastSequence(), position.getSequence())));
+    }
+    return result;
+  }
+
+  /**
+   * Adds the epochs of the deployment that may have been forked without this partition's knowledge.
+   */
+  static History addKnownEpochs(History history, List<SiteDirective.KnownEpoch> knownEpochs) {
+    return history.mergePeriods(
+        knownEpochs.stream()
+            .filter(known -> known.epoch() > history.getRootEpoch())
+            // An ancestor without a period is from an earlier release, which has reported its
+            // window.
+            .filter(
+                known ->
+                    known.epoch() >= history.getLastEpoch()
+                        || history.findFirstBranch(known.epoch()) == null)
+            .map(
+                known ->
+                    SourcePeriod.createOpen(known.epoch(), known.sourceSite(), known.startMillis()))
+            .toList());
+  }
+
+  /** Assigns each closed window that no ancestor has reported to the head. */
+  static History markReportedPeriods(History history) {
+    Set<Long> ancestors = new HashSet<>(listForkTimes(history).keySet());
+    ancestors.add(history.getLastEpoch());
+    return history.updatePeriods(
+        period ->
+            !period.isClosed()
+                    || (period.reportedEpoch() > period.epoch()
+                        && ancestors.contains(period.reportedEpoch()))
+                ? period
+                : period.withReportedEpoch(history.getLastEpoch()));
+  }
+
+  /**
+   * Returns the report of the source of the head, or null if it has created the deployment and
+   * knows of no rival.
+   *
+   * @param takeoverEpoch the epoch of its fork
+   */
+  public static @Nullable Promotion describePromotion(
+      History history, long takeoverEpoch, Predicate<String> isMember) {
+    History.Branch takeover = history.findFirstBranch(takeoverEpoch);
+    Map<Long, Long> forkTimes = listForkTimes(history);
+    long promotionMillis =
+        history.periods().stream()
+            .filter(period -> period.epoch() == takeoverEpoch)
+            .mapToLong(SourcePeriod::startMillis)
+            .max()
+            .orElse(0);
+    List<LossWindow> windows = new ArrayList<>();
+    for (SourcePeriod period : history.periods()) {
+      if (period.epoch() != history.getLastEpoch() && !isLossless(history, period)) {
+        long startMillis =
+            period.rolledBack()
+                ? period.startMillis()
+                : forkTimes.getOrDefault(period.epoch(), period.startMillis());
+        windows.add(
+            new LossWindow(
+                period.epoch(),
+                period.sourceSite(),
+                startMillis,
+                Math.max(startMillis, period.isClosed() ? period.endMillis() : promotionMillis),
+                period.isClosed(),
+                period.isClosed() && period.reportedEpoch() < takeoverEpoch));
       }
     }
-  }
-
-  private static long getWidestStartMillis(ReplicationState state) {
-    return Math.min(state.takeover.lossStartMillis, state.takeover.earliestRivalMillis);
-  }
-
-  /** Returns the earliest time of a write at an unfenced site for which {@code awaited} holds. */
-  private static long getInheritedStartMillis(ReplicationState state, Predicate<String> awaited) {
-    return state.takeover.unfencedSinceMillis.entrySet().stream()
-        .filter(site -> awaited.test(site.getKey()))
-        .mapToLong(Map.Entry::getValue)
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  /** Returns whether every site that may have been a source has accepted this source's epoch. */
-  public static boolean hasFencedAllSites(ReplicationState state) {
-    return state.takeover.unreachedSites.isEmpty() && state.takeover.unfencedSources.isEmpty();
-  }
-
-  public static @Nullable Promotion describePromotion(ReplicationState state) {
-    if (state.takeover.previousSource.isEmpty()) {
+    if (takeover == null || (takeoverEpoch == history.getRootEpoch() && windows.isEmpty())) {
       return null;
     }
-    boolean lossless =
-        state.takeover.handedOver
-            && !state.takeover.unfencedSources.contains(state.takeover.previousSource);
-    // The stored window already covers the unfenced sources.
-    long inheritedMillis =
-        getInheritedStartMillis(
-            state,
-            site ->
-                !state.takeover.unfencedSources.contains(site)
-                    && (state.source.sinks.containsKey(site)
-                        || state.takeover.unreachedSites.contains(site)));
-    Map<String, Long> removedSites = new TreeMap<>(state.takeover.unfencedSinceMillis);
-    removedSites.keySet().removeIf(state.source.sinks::containsKey);
-    return new Promotion(
-        state.takeover.previousSource,
-        state.takeover.lossStartMillis,
-        Math.min(
-            inheritedMillis,
-            state.takeover.unreachedSites.isEmpty()
-                ? state.takeover.lossStartMillis
-                : getWidestStartMillis(state)),
-        state.takeover.lossEndMillis,
-        hasFencedAllSites(state) && inheritedMillis == Long.MAX_VALUE,
-        lossless,
-        removedSites);
+    return combineWindows(history, takeover, promotionMillis, windows, isMember);
   }
 
   /**
-   * Returns the window of a promotion that starts now and reaches no other site. This leader would
-   * take it from its evaluated state, and its successor from {@code durable}.
-   *
-   * @param clockStepMillis see {@link Watermark#getBackwardStepMillis}
+   * The open window of a site that was removed before this takeover is reported separately, so that
+   * a site which is lost for good widens no later report.
    */
-  public static Promotion forecastPromotion(
-      LeaderContext context, ReplicationState durable, long clockStepMillis) {
-    ReplicationState state = context.state();
-    long nowMillis = context.getClock().getWallTimeMillis();
-    long unstoredStepMillis =
-        state.clockOffset.backwardStepMillis() - durable.clockOffset.backwardStepMillis();
-    long completeThroughMillis =
-        context.isSourceSite()
-            ? nowMillis
-            : Math.min(
-                state.sink.completeThroughMillis,
-                Watermark.subtractClockStep(
-                    durable.sink.completeThroughMillis, unstoredStepMillis));
-    boolean coversAllSites =
-        context.isSourceSite()
-            || (state.sink.coversAllSites(context.getDirective())
-                && durable.sink.coversAllSites(context.getDirective()));
-    long agreementMillis =
-        coversAllSites
-            ? Math.min(
-                state.agreementMillis,
-                Watermark.subtractClockStep(durable.agreementMillis, unstoredStepMillis))
-            : 0;
-    Predicate<String> isMember = site -> context.getDirective().findRemoteSite(site) != null;
-    long inheritedMillis =
-        Math.min(
-            getInheritedStartMillis(state, isMember),
-            Watermark.subtractClockStep(
-                getInheritedStartMillis(durable, isMember), unstoredStepMillis));
-    long startMillis = Math.min(completeThroughMillis, Math.min(agreementMillis, inheritedMillis));
-    Map<String, Long> removedSites = new TreeMap<>(state.takeover.unfencedSinceMillis);
-    durable.takeover.unfencedSinceMillis.forEach(
-        (site, sinceMillis) ->
-            removedSites.merge(
-                site, Watermark.subtractClockStep(sinceMillis, unstoredStepMillis), Math::min));
-    removedSites.keySet().removeIf(isMember);
+  private static Promotion combineWindows(
+      History history,
+      History.Branch takeover,
+      long promotionMillis,
+      List<LossWindow> windows,
+      Predicate<String> isMember) {
+    long previousEpoch =
+        takeover.forks().listValues().mapToLong(HistoryPosition::getEpoch).max().orElseThrow();
+    Map<String, Long> removedSites = new TreeMap<>();
+    List<LossWindow> current = new ArrayList<>();
+    for (LossWindow window : windows) {
+      boolean removed = !window.closed() && !isMember.test(window.sourceSite());
+      if (removed) {
+        removedSites.merge(window.sourceSite(), window.startMillis(), Math::min);
+      }
+      if (!window.inherited() && (!removed || window.epoch() >= previousEpoch)) {
+        current.add(window);
+      }
+    }
+    List<LossWindow> previous =
+        current.stream().filter(window -> window.epoch() == previousEpoch).toList();
+    long startMillis =
+        current.stream().mapToLong(LossWindow::startMillis).min().orElse(promotionMillis);
     return new Promotion(
-        state.sourceSite,
-        completeThroughMillis,
+        Objects.requireNonNullElse(
+            history.findSourceSite(previousEpoch == Epochs.NONE ? takeover.epoch() : previousEpoch),
+            ""),
+        previous.isEmpty() ? promotionMillis : previous.getFirst().startMillis(),
         startMillis,
-        Math.max(completeThroughMillis, nowMillis + clockStepMillis),
-        /* sourceFenced= */ false,
-        /* lossless= */ false,
-        removedSites);
+        current.stream().mapToLong(LossWindow::endMillis).max().orElse(promotionMillis),
+        current.stream().allMatch(LossWindow::closed),
+        previous.isEmpty() && current.stream().noneMatch(LossWindow::closed),
+        removedSites,
+        windows);
+  }
+
+  /**
+   * A lineage that continues beyond the last sequence number shows that the source had lost writes.
+   */
+  private static boolean isLossless(History history, SourcePeriod period) {
+    if (!period.isClosed()
+        || period.rolledBack()
+        || period.lastSequence() == SourcePeriod.UNKNOWN_SEQUENCE) {
+      return false;
+    }
+    History.Branch branch = history.findFirstBranch(period.epoch());
+    boolean unwritten = period.lastSequence() == SourcePeriod.NO_WRITES;
+    if (branch == null) {
+      return unwritten;
+    }
+    Version end =
+        unwritten ? branch.getStart() : new Version(period.epoch(), period.lastSequence());
+    return (unwritten || history.containsVersion(end))
+        && SlotGroupMap.listSlotGroups()
+            .noneMatch(slotGroup -> history.containsVersion(slotGroup, end.getNext()));
+  }
+
+  /**
+   * Returns, by epoch that all lineages of the head pass through, the time through which they are
+   * complete in it.
+   */
+  private static Map<Long, Long> listForkTimes(History history) {
+    Map<Long, Long> times = new TreeMap<>();
+    long epoch = history.getLastEpoch();
+    for (History.Branch branch : history.listLineage(0)) {
+      if (branch.epoch() == epoch && !branch.isMarker()) {
+        epoch = branch.completeThrough().epoch();
+        if (epoch != Epochs.NONE) {
+          times.put(epoch, branch.completeThrough().wallMillis());
+        }
+      }
+    }
+    return times;
+  }
+
+  /**
+   * Returns the latest time of completeness among the answers whose state the forks include. It is
+   * moved back by the lead of the source's clock, so that it holds on the candidate's clock too.
+   */
+  private static SourceTime computeForkTime(
+      PromotionRequest request,
+      Map<String, PartitionAnswer> answers,
+      DonorSelection.Choice choice) {
+    SourceTime latest =
+        answers.values().stream()
+            .filter(answer -> includesAnswer(choice, answer))
+            .map(PartitionAnswer::completeThrough)
+            .max(SourceTime.ORDER)
+            .orElse(SourceTime.UNKNOWN);
+    PartitionAnswer own = Objects.requireNonNull(answers.get(request.candidateSite()));
+    long leadMillis =
+        own.completeThrough().epoch() == latest.epoch() ? own.sourceClockLeadMillis() : 0;
+    return new SourceTime(
+        latest.epoch(),
+        Watermark.subtractClockStep(latest.wallMillis(), leadMillis),
+        latest.backwardStepMillis());
+  }
+
+  /** Returns whether each fork of {@code choice} derives from the position in {@code answer}. */
+  static boolean includesAnswer(DonorSelection.Choice choice, PartitionAnswer answer) {
+    return SlotGroupMap.listSlotGroups()
+        .allMatch(
+            slotGroup ->
+                choice
+                    .history()
+                    .containsPosition(
+                        slotGroup,
+                        choice.forks().getValue(slotGroup),
+                        answer.getPosition(slotGroup)));
+  }
+
+  /**
+   * A site that has not closed its own period has lost its disks, or has skipped the epoch as a
+   * learner.
+   */
+  private static History closePeriods(History history, String site, long promise, long nowMillis) {
+    return history.updatePeriods(
+        period ->
+            period.sourceSite().equals(site) && period.epoch() < promise && !period.isClosed()
+                ? period.withEnd(nowMillis).withLastSequence(SourcePeriod.UNKNOWN_SEQUENCE)
+                : period);
   }
 }

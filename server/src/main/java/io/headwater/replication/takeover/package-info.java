@@ -1,8 +1,9 @@
 /**
- * A partition's changes of epoch, and the adoption of what other sinks have shown.
+ * A partition's side of a promotion: its promise, the choice of donors, its fork and the loss
+ * windows.
  *
- * <p>What a sink has shown is not taken back. A transaction is adopted whole or reported as a
- * conflict. All state belongs to the partition's scheduler.
+ * <p>Histories are never merged: a fork continues each slot group from one position. All state
+ * belongs to the partition's scheduler.
  */
 @NullMarked
 package io.headwater.replication.takeover;

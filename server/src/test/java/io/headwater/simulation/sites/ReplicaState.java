@@ -6,9 +6,9 @@ import io.headwater.partition.Quarantine;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
+import io.headwater.replication.migration.ReplicationStateReader;
+import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
@@ -118,13 +118,14 @@ final class ReplicaState {
 
   boolean isServing() {
     return getRole() != Role.REJOINING
-        && ReplicationState.FORMAT.hasData(header.replicationState());
+        && ReplicationStateReader.FORMAT.hasData(header.replicationState());
   }
 
   /** Returns whether a connected sink in this state reports that it is streaming. */
   boolean isStreaming() {
     ReplicationState state = getReplicationState();
     return getRole() == Role.SINK
+        && !state.learner
         && !state.coverage.hasGap()
         && state.history.getLastEpoch() == state.epoch;
   }
@@ -142,11 +143,7 @@ final class ReplicaState {
   /** Returns null if {@code group} has no exact state. */
   Version findGroupPosition(int group) {
     Version position =
-        getRole() == Role.SOURCE
-            ? getPosition()
-            : getReplicationState()
-                .coverage
-                .getCompletePosition(LeafRange.getSlotGroupLeaves(group).start(), getPosition());
+        new GroupPositions(getReplicationState(), header.state()).getPosition(group).version();
     return position.epoch() == Epochs.NONE ? null : position;
   }
 
@@ -154,7 +151,7 @@ final class ReplicaState {
   Version findForkPosition(long epoch, int group) {
     return getReplicationState().history.branches().stream()
         .filter(branch -> branch.epoch() == epoch)
-        .map(History.Branch::fork)
+        .map(branch -> branch.forks().getValue(group).version())
         .filter(fork -> fork.epoch() != Epochs.NONE && fork.epoch() != epoch)
         .findFirst()
         .orElse(null);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
-import io.headwater.replication.SourceSessions;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.testing.ExpectedFailure;
 import java.time.Instant;
@@ -361,32 +360,6 @@ final class SinkMembershipTest {
     assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
     var window = sites.getStatus(sites.siteB).promotion().lossWindow();
     assertThat(window.sourceFenced()).as("sourceFenced").isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void windowOfAnUpgradedSinkStartsAtItsLastMark(boolean sinkWasAdded) {
-    if (sinkWasAdded) {
-      removeSink(sites.siteA, sites.siteC);
-      addSink(sites.siteA, sites.siteC);
-    }
-    sites.runForSeconds(10);
-    Instant cutTime = sites.getWallTime(sites.siteB);
-    sites.isolateAllSites();
-    sites.runForSeconds(5);
-    // The state of 0.1.0 and 0.2.0 lacks this field.
-    SourceSessions.getLeaderState(sites.findLeader(sites.siteB).core.findPartition(0))
-            .sink
-            .coveredSites =
-        List.of();
-
-    Instant start = sites.promoteSite(sites.siteB, 0).lossWindow().start();
-
-    ExpectedFailure.assertStillFailsIf(
-        sinkWasAdded,
-        360,
-        "1970-01-01",
-        () -> assertThat(start).isBetween(cutTime.minusSeconds(5), cutTime));
   }
 
   @Test

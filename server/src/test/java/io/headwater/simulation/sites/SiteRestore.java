@@ -64,7 +64,7 @@ final class SiteRestore {
       if (IntStream.range(0, backup.size())
           .mapToObj(
               partition -> deployment.history.getLog(site, partition).state.getReplicationState())
-          .anyMatch(state -> state.restorePending && !state.seeded)) {
+          .anyMatch(state -> state.restoreId != 0 && state.history.isEmpty())) {
         reinstallSite.run();
       }
     } else if (attempt == null || attempt.isDone() || process.isCrashed()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.partition.Role;
+import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
@@ -168,7 +169,7 @@ final class TakeoverRegressionTest {
     var helloReceived = new AtomicBoolean();
     sites.deployment.packets.filter =
         (_, _, _, message) -> {
-          if (message instanceof SinkMessage.Hello hello && hello.history().isEmpty()) {
+          if (message instanceof SinkMessage.Hello hello && hello.position().equals(Version.ZERO)) {
             helloReceived.set(true);
           }
           return false;

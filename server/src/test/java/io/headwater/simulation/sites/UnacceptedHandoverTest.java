@@ -3,12 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.record.Epochs;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.protocol.SinkMessage;
-import io.headwater.replication.protocol.SourceMessage;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -94,24 +89,6 @@ final class UnacceptedHandoverTest {
   }
 
   @Test
-  void promotionOfAThirdSiteDoesNotDeriveFromIt() {
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntilEpochEntered(sites.siteB, 2);
-    sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    List<Integer> baseNumbers = new ArrayList<>();
-    sites.deployment.packets.filter =
-        (_, _, _, message) ->
-            message instanceof SourceMessage.Open open
-                && baseNumbers.add(Epochs.getNumber(open.claim().baseEpoch()));
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> !baseNumbers.isEmpty());
-
-    assertThat(baseNumbers).containsOnly(1);
-    assertSourceAfterHealing(sites.siteB);
-  }
-
-  @Test
   void completesThroughAThirdSite() {
     sites.deployment.healLink(sites.siteA, sites.siteB);
     sites.deployment.healLink(sites.siteB, sites.siteC);
@@ -119,24 +96,6 @@ final class UnacceptedHandoverTest {
     sites.writeKey(sites.siteC, sites.getKey(0));
 
     assertSourceAfterHealing(sites.siteC);
-  }
-
-  @Test
-  void thirdSiteDoesNotAnnounceItAsFollowed() {
-    List<EpochClaim> claims = new ArrayList<>();
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntilEpochEntered(sites.siteB, 2);
-    sites.deployment.packets.filter =
-        (fromSite, _, _, message) -> {
-          if (fromSite.equals(sites.siteB.name)
-              && message instanceof SinkMessage.Announce announce) {
-            claims.add(announce.claim());
-          }
-          return false;
-        };
-    sites.runForSeconds(2);
-
-    assertThat(claims).isNotEmpty().allMatch(EpochClaim::isHandover);
   }
 
   private void commitUnannouncedHandover(Site source, Site target, int epochNumber) {
