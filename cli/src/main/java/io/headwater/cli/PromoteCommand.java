@@ -18,12 +18,14 @@ final class PromoteCommand extends AdminCommand {
   @Option(
       names = "--above-epoch",
       paramLabel = "N",
-      description = "Exceed an epoch number that this site has not heard of.")
+      description =
+          "Exceed an epoch number that this site has not heard of. With --force, copy no other site's data.")
   int aboveEpoch;
 
   @Option(
       names = "--force",
-      description = "Do not drain the source, and replace it even if another sink follows it.")
+      description =
+          "Do not drain the source, and do without sites that do not answer; their newer values become lost writes.")
   boolean force;
 
   @Override

@@ -3,6 +3,8 @@ package io.headwater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.Json;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Renders the JSON of a promotion report for a terminal. */
 final class PromotionFormatter {
@@ -20,11 +22,24 @@ final class PromotionFormatter {
         report.path("lossless").asBoolean()
             ? "No write of " + source + " was lost.\n"
             : formatLossWindow(report));
-    text.append(formatRemovedSites(report));
-
+    text.append(formatEpochWindows(report)).append(formatRemovedSites(report));
+    if (!report.path("unanswered_sites").isEmpty()) {
+      text.append(
+          "Not heard from: %s. A promotion that only such a site knows has no window yet.%n"
+              .formatted(
+                  report
+                      .path("unanswered_sites")
+                      .valueStream()
+                      .map(JsonNode::asText)
+                      .collect(Collectors.joining(", "))));
+    }
     if (report.path("revocable").asBoolean()) {
       text.append(
-          "No other site has accepted this promotion yet; a source that a sink follows can still undo it.\n");
+          "Revocable: no majority of the sites has promised this epoch, so a promotion by a majority can still undo it.\n");
+    }
+    if (report.has("refusal")) {
+      text.append(
+          "Without --force it would be refused: " + report.path("refusal").asText() + ".\n");
     }
     return text.toString();
   }
@@ -38,6 +53,29 @@ final class PromotionFormatter {
               .formatted(removed.path("site").asText(), removed.path("start").asText()));
     }
     return text.toString();
+  }
+
+  /** Returns one line for each window of an epoch, unless the loss window says as much. */
+  private static String formatEpochWindows(JsonNode report) {
+    List<JsonNode> windows =
+        report
+            .path("windows")
+            .valueStream()
+            .filter(window -> !window.path("inherited").asBoolean())
+            .toList();
+    return windows.size() < 2
+        ? ""
+        : windows.stream()
+            .map(
+                window ->
+                    "  Epoch %d of %s: %s to %s%s%n"
+                        .formatted(
+                            window.path("epoch").asInt(),
+                            window.path("source").asText(),
+                            window.path("start").asText(),
+                            window.path("end").asText(),
+                            window.path("closed").asBoolean() ? "" : " (provisional)"))
+            .collect(Collectors.joining());
   }
 
   private static String describeDrain(DrainResult drain) {
@@ -62,7 +100,7 @@ final class PromotionFormatter {
                 window.path("end").asText(),
                 window.path("source_fenced").asBoolean()
                     ? "every earlier source is fenced or was removed"
-                    : "provisional until every other site has been reached");
+                    : "provisional until every earlier source has been reached");
     return completeThrough.equals(start)
         ? text
         : text + "Unless another site was promoted too, it starts at " + completeThrough + ".\n";

@@ -41,9 +41,17 @@ final class SinkCommand {
         description = "The link addresses of the sink's nodes.")
     List<String> linkAddresses;
 
+    @Option(
+        names = "--force",
+        description =
+            "Make the site follow even if it has a higher epoch; its own writes become lost writes.")
+    boolean force;
+
     @Override
     public Integer call() throws IOException {
-      return changeSink(createOptions().putPOJO("link_addresses", linkAddresses), "is a sink");
+      return changeSink(
+          createOptions().putPOJO("link_addresses", linkAddresses).put("force", force),
+          "is a sink");
     }
   }
 
@@ -52,9 +60,12 @@ final class SinkCommand {
     @Option(names = "--yes", description = "Accept that the site gets no further writes.")
     boolean confirmed;
 
+    @Option(names = "--force", description = "Do not wait for a majority of the sites.")
+    boolean force;
+
     @Override
     public Integer call() throws IOException {
-      return changeSink(createOptions().put("yes", confirmed), "is removed");
+      return changeSink(createOptions().put("yes", confirmed).put("force", force), "is removed");
     }
   }
 
@@ -74,14 +85,17 @@ final class SinkCommand {
     }
   }
 
-  @Command(name = "reset", description = "Overwrites a sink whose history the source refuses.")
+  @Command(
+      name = "reset",
+      description = "Overwrites a sink whose history the source refuses, or admits a learner.")
   static final class Reset extends SinkChange {
     @Option(names = "--yes", description = "Accept that the sink's own records are lost.")
     boolean confirmed;
 
     @Option(
         names = "--force",
-        description = "Reset a sink that may hold more keys than the source.")
+        description =
+            "Reset a sink that may hold more keys than the source, or beside another learner.")
     boolean force;
 
     @Override

@@ -32,6 +32,8 @@ final class StatusFormatter {
     if (status.path("draining").asBoolean()) {
       text.append("Writes are refused: a switchover is in progress.\n");
     }
+    text.append(formatWaitCause(status));
+    status.path("sinks").forEach(sink -> text.append(formatWaitCause(sink)));
     if (!status.path("unavailable_partitions").isEmpty()) {
       text.append("Partitions without a leader: " + status.path("unavailable_partitions") + "\n");
     }
@@ -92,6 +94,12 @@ final class StatusFormatter {
     return sites.isEmpty()
         ? ""
         : "Keys of unresolved %s: %s. Run `lost-writes list` there.\n".formatted(label, sites);
+  }
+
+  private static String formatWaitCause(JsonNode site) {
+    return site.has("waiting")
+        ? "Waiting: " + replaceControlCharacters(site.at("/waiting/cause").asText()) + ".\n"
+        : "";
   }
 
   private static String formatUpstream(JsonNode status) {

@@ -43,8 +43,8 @@ class PromotionFormatterTest {
             "site-a had lost data",
             "Loss window: 1970-01-01T00:00:01.000Z to 1970-01-01T00:00:03.000Z (provisional",
             "it starts at 1970-01-01T00:00:02.000Z",
-            "Not yet heard from: site-a, site-c",
-            "No other site has accepted this promotion yet");
+            "Not heard from: site-a, site-c",
+            "Revocable: no majority");
   }
 
   private static String formatReport(
@@ -56,11 +56,14 @@ class PromotionFormatterTest {
             2,
             "site-a",
             false,
+            null,
             drain,
             drain == DrainResult.DRAINED,
             drain != DrainResult.DRAINED,
             Instant.ofEpochSecond(2),
             window,
+            List.of(),
+            List.of("site-a", "site-c"),
             List.of(removedSites),
             List.of());
     return PromotionFormatter.formatPromotion(Json.MAPPER.valueToTree(report));

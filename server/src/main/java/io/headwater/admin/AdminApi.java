@@ -186,17 +186,19 @@ final class AdminApi {
             membership.removeNodes(options.requireStrings("nodes"), options.getFlag("wait")));
     addOperation(
         "/v1/sink/add",
-        List.of("sink", "link_addresses"),
+        List.of("sink", "link_addresses", "force"),
         options ->
             membership.addSink(
-                options.requireName("sink"), options.requireAddresses("link_addresses")));
+                options.requireName("sink"),
+                options.requireAddresses("link_addresses"),
+                options.getFlag("force")));
     addOperation(
         "/v1/sink/remove",
-        List.of("sink", "yes"),
+        List.of("sink", "yes", "force"),
         options -> {
           options.requireConfirmation(
               "a removed sink gets no further writes, and the records that only it holds are not copied to any other site");
-          return membership.removeSink(options.requireString("sink"));
+          return membership.removeSink(options.requireString("sink"), options.getFlag("force"));
         });
   }
 

@@ -11,7 +11,6 @@ import io.headwater.cluster.membership.MetadataDiscovery;
 import io.headwater.cluster.membership.MetadataReconciler;
 import io.headwater.cluster.membership.MoveExecutor;
 import io.headwater.cluster.membership.ReplicaReconciler;
-import io.headwater.cluster.membership.SiteGossip;
 import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.metadata.StoredMetadata;
@@ -25,7 +24,6 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.operations.CopyOperations;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.DrainMessages;
-import io.headwater.cluster.operations.EpochArbiter;
 import io.headwater.cluster.operations.ForwardedScans;
 import io.headwater.cluster.operations.KeyLookup;
 import io.headwater.cluster.operations.Procedures;
@@ -41,6 +39,10 @@ import io.headwater.cluster.rpc.ControlMessage.Response;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.rpc.RemoteCalls;
 import io.headwater.cluster.rpc.SiteMessageType;
+import io.headwater.cluster.sites.SinkMembership;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.cluster.sites.SiteGossip;
+import io.headwater.cluster.sites.SiteSupervisor;
 import io.headwater.cluster.status.LagReports;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
@@ -50,7 +52,6 @@ import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.PeerClocks;
 import io.headwater.runtime.Scheduler;
@@ -99,7 +100,7 @@ public final class ControlPlane {
   private final MetadataReconciler reconciler;
   private final LagReports lagReports;
   private final StatusCollector collector;
-  private final EpochArbiter arbiter;
+
   private final DrainMessages drainMessages;
   private final RemoteCalls remoteCalls;
   private final LocalNode node;
@@ -107,7 +108,7 @@ public final class ControlPlane {
   private final ReplicaReconciler replicas;
   private final MoveExecutor moves;
   private final MembershipController controller;
-  private final SiteGossip gossip;
+  private final SiteSupervisor supervisor;
   private final ScrubScheduler scrubs;
   private final SiteOperations operations;
   private final AtomicLong queuedMessageBytes = new AtomicLong();
@@ -155,20 +156,24 @@ public final class ControlPlane {
             context, metadata, metadataClient, store, storeScheduler, node, stored);
     moves = new MoveExecutor(context, metadata, metadataClient, node);
     controller = new MembershipController(context, metadata, directory, calls);
-    gossip = new SiteGossip(context, metadata, directory, node);
+
     lagReports = new LagReports(context, metadata, node);
     server.registerProcedure(
         LagReports.GET_REPORT,
         (_, _) -> CompletableFuture.completedFuture(lagReports.getReports()));
     collector = new StatusCollector(context, metadata, directory, calls, lagReports);
-    arbiter = new EpochArbiter(context, metadata, metadataClient, collector);
-    var switchover = new SwitchoverCoordinator(context, metadataClient, collector, calls);
+    remoteCalls = new RemoteCalls(context, calls, node);
+    remoteCalls.registerHandlers(server);
+    var sites =
+        new SiteContext(
+            context, metadata, metadataClient, directory, collector, calls, remoteCalls);
+    supervisor = new SiteSupervisor(sites, node);
+    var switchover = new SwitchoverCoordinator(sites, supervisor.getQueries());
     drainMessages = new DrainMessages(context, node, switchover);
     server.registerProcedure(
         DrainMessages.SEND_REQUEST,
         (_, request) -> CompletableFuture.completedFuture(drainMessages.sendRequest(request)));
-    remoteCalls = new RemoteCalls(context, calls, node);
-    remoteCalls.registerHandlers(server);
+
     reconciler =
         new MetadataReconciler(
             context,
@@ -178,12 +183,13 @@ public final class ControlPlane {
             List.of(
                 moves::computeDocument,
                 switchover::computeDocument,
-                gossip::computeDocument,
+                supervisor::computeDocument,
                 controller::computeDocument,
                 collector::computeDocument));
     scrubs = new ScrubScheduler(context, node);
     var procedures = new Procedures(context, metadata, discovery, scrubs, node);
     procedures.registerHandlers(server);
+    supervisor.registerHandlers(server, procedures::getControl);
     var dataOperations =
         new DataOperations(
             context, metadata, metadataClient, calls, directory, procedures::getControl);
@@ -193,14 +199,17 @@ public final class ControlPlane {
     ForwardedScans.registerHandler(server, node.getKeyValueService());
     operations =
         new SiteOperations(
-            context,
-            metadata,
-            metadataClient,
-            collector,
-            calls,
+            sites,
+            supervisor.getQueries(),
             new RemoteKeyCounts(remoteCalls, collector),
             new KeyLookup(context, metadata, dataOperations, remoteCalls),
-            new MembershipOperations(context, metadata, metadataClient, directory, calls),
+            new MembershipOperations(
+                context,
+                metadata,
+                metadataClient,
+                directory,
+                calls,
+                new SinkMembership(sites, supervisor.getQueries())),
             dataOperations,
             copyOperations,
             switchover);
@@ -297,16 +306,17 @@ public final class ControlPlane {
     return context.network().getSiteGuard().hasConflict();
   }
 
-  /** Raises the site's epoch to {@code epoch}, unless it is at least that already. */
+  /** Promises {@code epoch}, which a member has reported to a partition, if it is higher. */
   public void observeEpoch(long epoch, String sourceSite) {
     if (epoch > getDirective().epoch()) {
-      context.scheduler().execute(() -> reconciler.observeEpoch(epoch, sourceSite));
+      context
+          .scheduler()
+          .execute(
+              () -> {
+                supervisor.observeEpoch(epoch, sourceSite);
+                reconciler.reconcileDocument();
+              });
     }
-  }
-
-  /** Passes {@code claim} to the {@link EpochArbiter}. */
-  public void observeClaim(EpochClaim claim) {
-    context.scheduler().execute(() -> arbiter.handleClaim(claim));
   }
 
   /**
@@ -350,6 +360,7 @@ public final class ControlPlane {
     node.applySettings(new LocalNode.Settings(linkAddresses, layout.getMaxReplicasPerNode()));
     directory.publishChanges();
     context.scheduler().execute(replicas::reconcileReplicas);
+    context.scheduler().execute(supervisor::advanceSite);
     schedulePublication();
   }
 
@@ -410,7 +421,10 @@ public final class ControlPlane {
   private void handleSiteMessage(String remoteSite, ByteReader reader) {
     try {
       switch (SiteMessageType.readHeader(reader)) {
-        case GOSSIP -> gossip.handleMessage(remoteSite, reader);
+        case GOSSIP -> {
+          supervisor.handleGossip(remoteSite, reader);
+          reconciler.reconcileDocument();
+        }
         case DRAIN_REQUEST -> drainMessages.handleRequest(remoteSite, reader);
         case DRAIN_REPLY -> drainMessages.handleReply(reader);
         case CALL_REQUEST -> remoteCalls.handleRequest(remoteSite, reader);
@@ -452,7 +466,7 @@ public final class ControlPlane {
     updateSiteMarker();
     controller.handleTick();
     moves.handleTick();
-    gossip.handleTick();
+    supervisor.handleTick(operations::resumeSource);
     reconciler.reconcileDocument();
     loading =
         !replicas.hasStoredDocument()

@@ -230,7 +230,7 @@ public final class Node implements AutoCloseable {
 
   /** The configured default depends on the list of nodes, which may have grown since creation. */
   private static int readReplicationFactor(NodeStore store, NodeConfig.Cluster cluster) {
-    StoredMetadata stored = StoredMetadata.loadFrom(store);
+    StoredMetadata stored = StoredMetadata.loadFrom(store, cluster.site());
     return stored == null
         ? cluster.replicationFactor()
         : stored.document().layout().getReplicationFactor();

@@ -87,7 +87,7 @@ public final class NodeCore implements KeyValueService {
     this.config = config;
     stallMonitor = new StallMonitor(resources);
     Clock clock = resources.logEnvironment().clock();
-    StoredMetadata stored = StoredMetadata.loadFrom(resources.store());
+    StoredMetadata stored = StoredMetadata.loadFrom(resources.store(), config.cluster().site());
     mesh =
         new PeerMesh(
             config.cluster().site(),
@@ -171,7 +171,6 @@ public final class NodeCore implements KeyValueService {
                 links::getLink,
                 controlPlane::getDirective,
                 controlPlane::observeEpoch,
-                controlPlane::observeClaim,
                 controlPlane.getPeerClocks(),
                 new ReadAdmission(),
                 new SessionBudgets(poolBytes, shareBytes),

@@ -38,26 +38,12 @@ public final class Epochs {
     return getLevel(epoch) == MAJORITY_LEVEL;
   }
 
-  /** Returns a new epoch whose number is above that of {@code epoch} and above {@code number}. */
-  public static long createAbove(long epoch, int number, RandomGenerator random) {
-    return createSuccessor(getHighestEpoch(Math.max(getNumber(epoch), number)), random);
-  }
-
   /** Returns the highest epoch that has {@code number}. */
   public static long getHighestEpoch(int number) {
     return ((number + 1L) << IDENTIFIER_BITS) - 1;
   }
 
-  /**
-   * Returns an epoch with the identifier of {@code epoch} and a number above those of both
-   * arguments.
-   */
-  public static long raiseAbove(long epoch, long otherEpoch) {
-    return epoch
-        + ((Math.max(0, getNumber(otherEpoch) - getNumber(epoch)) + 1L) << IDENTIFIER_BITS);
-  }
-
-  /** Returns whether one epoch came from the other by {@link #raiseAbove}, or they are equal. */
+  /** Returns whether the two epochs differ at most in their numbers. */
   public static boolean hasSameIdentifier(long epoch, long otherEpoch) {
     return getIdentifier(epoch) == getIdentifier(otherEpoch);
   }

@@ -171,7 +171,7 @@ final class PacketDispatcher {
                   .formatted(Epochs.formatEpoch(state.history.getLastEpoch())));
     } else if (epoch > state.epoch || role.get() instanceof PendingRole) {
       deferred = received;
-      if (!foreign && context.getDirective().isMember(remoteSite)) {
+      if (!foreign && !state.history.isEmpty() && context.getDirective().isMember(remoteSite)) {
         reportEpoch(epoch, remoteSite);
       }
     } else if (role.get() instanceof SinkRole sink && remoteSite.equals(state.sourceSite)) {

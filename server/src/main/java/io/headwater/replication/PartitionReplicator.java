@@ -362,19 +362,11 @@ final class PartitionReplicator implements LeaderListener {
       followDirective(directive);
     }
     storeClockOffset();
-    admitExactLearner();
+
     role.runTick();
     advanceRole();
     dispatcher.runTick();
     view.runTick();
-  }
-
-  private void admitExactLearner() {
-    if (state.learner
-        && role instanceof SinkRole
-        && context.getPositions().isExactInPromisedEpoch()) {
-      admitLearner(state.epoch, new CompletableFuture<>());
-    }
   }
 
   /** Promises the epoch of {@code directive}, or raises a source to it, if it is higher. */

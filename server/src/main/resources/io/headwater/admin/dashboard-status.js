@@ -5,14 +5,14 @@
  * @typedef {{state: string, cause: string, lag_seconds: number, complete_through: string,
  *   fullsync_progress: number, replay_progress?: number, pending_writes?: number, queue_bytes?: number,
  *   lag_cause?: string, link_mbps?: number, required_link_mbps?: number, catch_up_seconds?: number,
- *   lost_write_count: number, conflict_count: number}} Progress
+ *   lost_write_count: number, conflict_count: number, waiting?: {cause: string}}} Progress
  * @typedef {{site: string, connected: boolean, failure?: {kind: string, cause: string},
  *   round_trip_seconds: number, saturated: boolean}} Link
  * @typedef {{name: string, zone: string, client_address: string, admin_address: string,
  *   reachable: boolean, refusal?: string, version?: string, leader_count?: number,
  *   replica_count?: number, recovering_replica_count?: number, disk_full?: boolean,
  *   write_failure?: string, corrupt_file?: boolean, links?: Link[]}} NodeStatus
- * @typedef {{epoch: number, previous_source: string, lossless: boolean, complete_through?: string,
+ * @typedef {{epoch: number, previous_source: string, lossless: boolean, revocable: boolean, complete_through?: string,
  *   loss_window: {start: string, end: string, source_fenced: boolean},
  *    unfenced_removed_sites?: {site: string, start: string}[]}} Promotion
  * @typedef {Progress & {site: string, node: string, reaches_majority: boolean, role: string,
@@ -109,6 +109,9 @@ function createSinkCard(status, name, sink, rows) {
   } else if (sink.replay_progress !== undefined) {
     card.append(...createProgressBar("Replay", sink.replay_progress, "of the backlog is confirmed"));
   }
+  if (sink.waiting) {
+    card.append(createElement("p", "note", sink.waiting.cause));
+  }
   if (sink.cause && status.reaches_majority && sink.lag_cause !== "fullsync") {
     card.append(createElement("p", "note", sink.cause));
   }
@@ -120,18 +123,22 @@ function createPromotionCard(promotion) {
   const title = `Takeover from ${promotion.previous_source} · epoch ${promotion.epoch}`;
   const removedRows = (promotion.unfenced_removed_sites ?? [])
       .map(({site, start}) => [`Writes at removed ${site}`, `may be lost since ${formatTimestamp(start)}`]);
-  if (promotion.lossless) {
+  const revocableNotes = promotion.revocable ? [createElement("p", "note",
+      "Revocable: no majority of the sites has promised this epoch, so a promotion by a majority can still undo it.")] : [];
+  if (promotion.lossless && !promotion.revocable) {
     return createCard("neutral", title, createBadge("ok", "lossless"), ["0", "writes lost"], removedRows);
   }
   const {start, end, source_fenced: fenced} = promotion.loss_window;
-  const card = createCard(fenced ? "neutral" : "warning", title,
-      fenced ? createBadge("neutral", "final") : createBadge("warning", "provisional"),
+  const card = createCard(fenced && !promotion.revocable ? "neutral" : "warning", title,
+      promotion.revocable ? createBadge("warning", "revocable")
+      : fenced ? createBadge("neutral", "final") : createBadge("warning", "provisional"),
       [formatQuantity((Date.parse(end) - Date.parse(start)) / 1000, SECONDS), "loss window"],
       [["Start", formatTimestamp(start)], ["End", formatTimestamp(end)],
         ...removedRows]);
   if (!fenced) {
     card.append(createElement("p", "note", "A site that has not been reached may still accept writes, which extends the window."));
   }
+  card.append(...revocableNotes);
   return card;
 }
 

@@ -10,23 +10,20 @@ import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.Member.State;
 import io.headwater.cluster.model.OperationException;
-import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteLayout;
-import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SinkMembership;
 import io.headwater.config.Address;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig.ClusterNode;
-import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +70,16 @@ public final class MembershipOperations {
   private final MetadataClient metadata;
   private final LeaderDirectory directory;
   private final CallClient calls;
+  private final SinkMembership sinks;
 
   public MembershipOperations(
       ControlContext context,
       MetadataGroup group,
       MetadataClient metadata,
       LeaderDirectory directory,
-      CallClient calls) {
+      CallClient calls,
+      SinkMembership sinks) {
+    this.sinks = sinks;
     this.context = context;
     this.group = group;
     this.metadata = metadata;
@@ -140,87 +140,24 @@ public final class MembershipOperations {
                                                     && member.state() == State.LEAVING))));
   }
 
-  /** At the source, adds the site {@code name} or changes its addresses. All sites learn of it. */
   public CompletableFuture<SinkList> addSink(String name, List<Address> linkAddresses) {
-    return changeSinks(
-        name,
-        document -> {
-          // Any empty site can be restored as the source, and must know its sinks before that.
-          if (document.epoch() != Epochs.NONE) {
-            document.requireSource(context.getSiteName());
-          }
-          SiteEntry known = document.findSite(name);
-          if (linkAddresses.isEmpty()) {
-            throw new OperationException(
-                INVALID_REQUEST, "link_addresses is empty; expected the link addresses of " + name);
-          }
-          if (known == null && document.sites().size() >= SiteGossip.MAX_SITE_COUNT) {
-            throw new OperationException(
-                REFUSED,
-                "a deployment can use at most %d names of other sites"
-                    .formatted(SiteGossip.MAX_SITE_COUNT));
-          }
-          return new SiteEntry(
-              name,
-              SiteEntry.computeNextVersion(known == null ? 0 : known.version(), document.epoch()),
-              false,
-              linkAddresses,
-              List.of(),
-              true);
-        });
+    return addSink(name, linkAddresses, /* force= */ false);
   }
 
-  /** At the source, removes the site {@code name}, which keeps its data. All sites learn of it. */
-  public CompletableFuture<SinkList> removeSink(String name) {
-    return changeSinks(
-        name,
-        document -> {
-          document.requireSource(context.getSiteName());
-          SiteEntry known = document.findSite(name);
-          if (known == null) {
-            throw new OperationException(
-                INVALID_REQUEST,
-                "unknown sink \"%s\"; expected one of %s"
-                    .formatted(name, listSinks(document).sinks()));
-          }
-          return new SiteEntry(
-              name,
-              SiteEntry.computeNextVersion(known.version(), document.epoch()),
-              true,
-              List.of(),
-              List.of(),
-              false);
-        });
-  }
-
-  private CompletableFuture<SinkList> changeSinks(
-      String name, Function<SiteMetadata, SiteEntry> entryFactory) {
+  /** See {@link SinkMembership#addSink}. */
+  public CompletableFuture<SinkList> addSink(
+      String name, List<Address> linkAddresses, boolean force) {
     return context.runOperation(
-        () ->
-            metadata
-                .readDocument()
-                .thenCompose(
-                    document -> {
-                      if (name.equals(context.getSiteName())) {
-                        document.requireSource(name);
-                        throw new OperationException(
-                            INVALID_REQUEST, name + " is the source; expected another site");
-                      }
-                      SiteEntry entry = entryFactory.apply(document);
-                      return metadata.updateDocument(
-                          current -> {
-                            SiteEntry known = current.findSite(name);
-                            return known == null || entry.supersedes(known)
-                                ? current.putSite(entry)
-                                : current;
-                          });
-                    })
-                .thenApply(MembershipOperations::listSinks));
+        () -> sinks.addSink(name, linkAddresses, force).thenApply(SinkList::new));
   }
 
-  private static SinkList listSinks(SiteMetadata document) {
-    return new SinkList(
-        document.toDirective().remoteSites().stream().map(site -> site.name()).toList());
+  public CompletableFuture<SinkList> removeSink(String name) {
+    return removeSink(name, /* force= */ false);
+  }
+
+  /** See {@link SinkMembership#removeSink}. */
+  public CompletableFuture<SinkList> removeSink(String name, boolean force) {
+    return context.runOperation(() -> sinks.removeSink(name, force).thenApply(SinkList::new));
   }
 
   private SiteLayout addMember(SiteLayout layout, ClusterNode node, @Nullable String replacedName) {

@@ -8,7 +8,6 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.config.Addresses;
-import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -16,10 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the metadata changes that no operator requests. Any node records a higher epoch that one of
- * its partitions has seen. The metadata leader also commits the first document, adds newly
- * configured sites, and ends abandoned drains. Each node keeps its own addresses current, and
- * applies the {@code steps} of other classes.
+ * Makes the metadata changes that no operator requests. The metadata leader commits the first
+ * document, adds newly configured sites, and ends abandoned drains. Each node keeps its own
+ * addresses current, and applies the {@code steps} of other classes.
  */
 public final class MetadataReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataReconciler.class);
@@ -30,8 +28,7 @@ public final class MetadataReconciler {
   private final LeaderDirectory directory;
 
   private final List<UnaryOperator<SiteMetadata>> steps;
-  private long observedEpoch = Epochs.NONE;
-  private String observedSource = "";
+
   private long timedDrainId;
   private long drainDeadlineNanos;
   private boolean updating;
@@ -47,14 +44,6 @@ public final class MetadataReconciler {
     this.group = group;
     this.client = client;
     this.directory = directory;
-  }
-
-  public void observeEpoch(long epoch, String sourceSite) {
-    if (epoch > observedEpoch) {
-      observedEpoch = epoch;
-      observedSource = sourceSite;
-      reconcileDocument();
-    }
   }
 
   public void reconcileDocument() {
@@ -87,7 +76,7 @@ public final class MetadataReconciler {
   }
 
   private SiteMetadata computeDocument(SiteMetadata current) {
-    SiteMetadata next = current.raiseEpoch(observedEpoch, observedSource);
+    SiteMetadata next = current;
     Addresses addresses = context.config().getLocalNode().addresses();
     next =
         next.withLayout(

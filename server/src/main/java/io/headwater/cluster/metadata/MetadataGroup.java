@@ -88,7 +88,7 @@ public final class MetadataGroup {
   }
 
   private void startGroup() {
-    var machine = new MetadataStateMachine(store, new MachineListener());
+    var machine = new MetadataStateMachine(context.getSiteName(), store, new MachineListener());
     SiteMetadata applied = machine.getDocument();
     if (document.revision() > 0) {
       // A second group would have this site's identifier, so its log could mix with the first

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * another node. An override raises the revision above those that it discards, because nodes and
  * partitions order documents by their revisions.
  *
- * <p>Format 2. Entry: version byte, 8-byte proposal identifier, optional JSON document (none for a
- * read). Header and the only snapshot chunk: version byte, varint term and index, optional JSON
- * document.
+ * <p>Format 3; format 2 differs in its document. Entry: version byte, 8-byte proposal identifier,
+ * optional JSON document (none for a read). Header and the only snapshot chunk: version byte,
+ * varint term and index, optional JSON document.
  */
 final class MetadataStateMachine implements StateMachine {
   /** Receives events on the state machine's scheduler. */
@@ -36,18 +36,21 @@ final class MetadataStateMachine implements StateMachine {
     void onLeadershipChanged(long term);
   }
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int MIN_FORMAT_VERSION = 2;
 
   /** A generation lasts at least a second, and a reset identifier has 39 bits for the revision. */
   private static final long REVISIONS_PER_GENERATION = 64;
 
+  private final String siteName;
   private final PartitionStore store;
   private final Listener listener;
   private LogPosition position = LogPosition.START;
   private @Nullable SiteMetadata document;
   private byte @Nullable [] installedChunk;
 
-  MetadataStateMachine(PartitionStore store, Listener listener) {
+  MetadataStateMachine(String siteName, PartitionStore store, Listener listener) {
+    this.siteName = siteName;
     this.store = store;
     this.listener = listener;
     byte[] header = store.getHeader();
@@ -81,9 +84,10 @@ final class MetadataStateMachine implements StateMachine {
       }
       if (entry.payload().length > 0) {
         var reader = new ByteReader(entry.payload());
-        reader.readFormatVersion("metadata entry", FORMAT_VERSION);
+        int version =
+            reader.readFormatVersion("metadata entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
         long proposalId = reader.readLong();
-        SiteMetadata candidate = readDocument(reader);
+        SiteMetadata candidate = readDocument(reader, version);
         if (candidate != null
             && (document == null || candidate.revision() == document.revision() + 1)) {
           document = candidate;
@@ -166,9 +170,9 @@ final class MetadataStateMachine implements StateMachine {
 
   private void loadHeader(byte[] header) {
     var reader = new ByteReader(header);
-    reader.readFormatVersion("metadata header", FORMAT_VERSION);
+    int version = reader.readFormatVersion("metadata header", MIN_FORMAT_VERSION, FORMAT_VERSION);
     position = new LogPosition(reader.readVarint(), reader.readVarint());
-    document = readDocument(reader);
+    document = readDocument(reader, version);
   }
 
   private static ByteWriter writeDocument(ByteWriter writer, @Nullable SiteMetadata value) {
@@ -176,8 +180,13 @@ final class MetadataStateMachine implements StateMachine {
         value, (present, output) -> output.writeSizedBytes(Json.encodeValue(present)));
   }
 
-  private static @Nullable SiteMetadata readDocument(ByteReader reader) {
+  private @Nullable SiteMetadata readDocument(ByteReader reader, int version) {
     return reader.readNullable(
-        input -> Json.decodeValue(input.readSizedBytes(), SiteMetadata.class));
+        input ->
+            version == FORMAT_VERSION
+                ? Json.decodeValue(input.readSizedBytes(), SiteMetadata.class)
+                : MetadataMigration.migrateDocument(
+                    Json.decodeValue(input.readSizedBytes(), MetadataMigration.Document.class),
+                    siteName));
   }
 }

@@ -22,17 +22,23 @@ import org.slf4j.LoggerFactory;
 public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> partitions) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredMetadata.class);
   public static final int STORE_ID = SiteLayout.METADATA_GROUP_ID + 1;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Returns null for a node that has not yet joined its site, or has lost its store. */
-  public static @Nullable StoredMetadata loadFrom(NodeStore store) {
+  public static @Nullable StoredMetadata loadFrom(NodeStore store, String siteName) {
     byte[] header = store.openPartition(STORE_ID).getHeader();
     if (header == null) {
       return null;
     }
     var reader = new ByteReader(header);
-    reader.readFormatVersion("stored metadata", FORMAT_VERSION);
-    return Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
+    if (reader.readFormatVersion("stored metadata", 1, FORMAT_VERSION) == FORMAT_VERSION) {
+      return Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
+    }
+    var stored = Json.decodeValue(reader.readSizedBytes(), MetadataMigration.StoredDocument.class);
+    return new StoredMetadata(
+        stored.nodeId(),
+        MetadataMigration.migrateDocument(stored.document(), siteName),
+        stored.partitions());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.headwater.cluster.model;
 
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,26 +16,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a promotion or, in a dry run, its forecast.
  *
+ * @param refusal in a dry run, why the promotion would fail without {@code --force}; otherwise null
  * @param drain what this command did about the previous source; null in a status, in a dry run, and
  *     if the site was the source already
  * @param lossless whether the previous source has handed over all its writes
- * @param revocable whether no other site has accepted the promotion yet, so that another source can
- *     still undo it
- * @param completeThrough the start of {@code lossWindow} if no awaited site was promoted too; null
- *     in a report that 0.1.0 has stored
- * @param lossWindow spans the windows of all partitions
- * @param unfencedRemovedSites the further loss windows of sites that were removed before they had
- *     accepted a later epoch
+ * @param revocable whether no majority has promised the epoch yet, so that a promotion by a
+ *     majority can still undo it
+ * @param completeThrough the start of the previous source's window; null in a report that 0.1.0 has
+ *     stored
+ * @param lossWindow spans {@code windows}, except those of removed sites and earlier promotions
+ * @param windows one for each known epoch that the new history cuts short or omits
+ * @param unansweredSites the members that may know further epochs
+ * @param unfencedRemovedSites the open windows of sites that are not members
  */
 public record PromotionReport(
     int epoch,
     String previousSource,
     boolean dryRun,
+    @Nullable String refusal,
     @Nullable DrainResult drain,
     boolean lossless,
     boolean revocable,
     @Nullable Instant completeThrough,
     LossWindow lossWindow,
+    List<EpochWindow> windows,
+    List<String> unansweredSites,
     List<RemovedSite> unfencedRemovedSites,
     List<Partition> partitions) {
 
@@ -43,6 +49,44 @@ public record PromotionReport(
    * sourceFenced}, another site may still acknowledge writes after {@code end}.
    */
   public record LossWindow(Instant start, Instant end, boolean sourceFenced) {}
+
+  /**
+   * The period, on the clock of {@code source}, in which that site may have acknowledged lost
+   * writes of one epoch.
+   *
+   * @param end provisional unless {@code closed}
+   * @param inherited whether an earlier promotion has reported it as closed
+   */
+  public record EpochWindow(
+      int epoch,
+      String epochId,
+      String source,
+      Instant start,
+      Instant end,
+      boolean closed,
+      boolean inherited) {
+    static EpochWindow convertWindow(ReplicationStatus.LossWindow window) {
+      return new EpochWindow(
+          Epochs.getNumber(window.epoch()),
+          Epochs.formatEpoch(window.epoch()),
+          window.sourceSite(),
+          Instant.ofEpochMilli(window.startMillis()),
+          Instant.ofEpochMilli(window.endMillis()),
+          window.closed(),
+          window.inherited());
+    }
+
+    EpochWindow mergeWith(EpochWindow other) {
+      return new EpochWindow(
+          epoch,
+          epochId,
+          source,
+          start.isBefore(other.start) ? start : other.start,
+          end.isAfter(other.end) ? end : other.end,
+          closed && other.closed,
+          inherited && other.inherited);
+    }
+  }
 
   /**
    * Writes that {@code site} has acknowledged from {@code start} on may be missing. The window has
@@ -54,18 +98,52 @@ public record PromotionReport(
   public record Partition(int partition, Instant start, Instant end, boolean sourceFenced) {}
 
   public PromotionReport {
-    // A report that an earlier release has stored lacks this field.
+    // A report that an earlier release has stored lacks these fields.
+    windows = Objects.requireNonNullElse(windows, List.of());
+    unansweredSites = Objects.requireNonNullElse(unansweredSites, List.of());
     unfencedRemovedSites = Objects.requireNonNullElse(unfencedRemovedSites, List.of());
   }
 
-  /** Combines {@code promotions}, which has an entry for every partition. */
+  /** Returns the report of the source with {@code epochs}; {@code promotions} are by partition. */
   public static PromotionReport combinePartitions(
-      long epoch, boolean dryRun, boolean revocable, SortedMap<Integer, Promotion> promotions) {
+      EpochState epochs, SortedMap<Integer, Promotion> promotions) {
+    return createReport(
+        epochs.promise(),
+        /* dryRun= */ false,
+        null,
+        epochs.isRevocable(),
+        epochs.unansweredSites(),
+        promotions);
+  }
+
+  /** Returns the report of a dry run; {@code forecasts} are by partition. */
+  public static PromotionReport createForecast(
+      long epoch,
+      List<String> unansweredSites,
+      @Nullable String refusal,
+      SortedMap<Integer, Promotion> forecasts) {
+    return createReport(
+        epoch,
+        /* dryRun= */ true,
+        refusal,
+        !Epochs.hasMajorityLevel(epoch),
+        unansweredSites,
+        forecasts);
+  }
+
+  private static PromotionReport createReport(
+      long epoch,
+      boolean dryRun,
+      @Nullable String refusal,
+      boolean revocable,
+      List<String> unansweredSites,
+      SortedMap<Integer, Promotion> promotions) {
     boolean lossless = promotions.values().stream().allMatch(Promotion::lossless);
     boolean fenced = promotions.values().stream().allMatch(Promotion::sourceFenced);
     long endMillis =
         promotions.values().stream().mapToLong(Promotion::lossEndMillis).max().orElseThrow();
     boolean empty = lossless && fenced;
+
     List<Partition> partitions = new ArrayList<>();
     promotions.forEach(
         (partition, promotion) ->
@@ -75,10 +153,19 @@ public record PromotionReport(
                     Instant.ofEpochMilli(empty ? endMillis : promotion.lossStartMillis()),
                     Instant.ofEpochMilli(empty ? endMillis : promotion.lossEndMillis()),
                     promotion.sourceFenced())));
+    SortedMap<Long, EpochWindow> windowsByEpoch = new TreeMap<>();
+    promotions.values().stream()
+        .flatMap(promotion -> promotion.windows().stream())
+        .forEach(
+            window ->
+                windowsByEpoch.merge(
+                    window.epoch(), EpochWindow.convertWindow(window), EpochWindow::mergeWith));
+
     return new PromotionReport(
         Epochs.getNumber(epoch),
         promotions.firstEntry().getValue().previousSource(),
         dryRun,
+        refusal,
         null,
         lossless,
         revocable,
@@ -91,8 +178,15 @@ public record PromotionReport(
             partitions.stream().map(Partition::start).min(Comparator.naturalOrder()).orElseThrow(),
             Instant.ofEpochMilli(endMillis),
             fenced),
+        List.copyOf(windowsByEpoch.values()),
+        unansweredSites,
         listRemovedSites(promotions.values()),
         List.copyOf(partitions));
+  }
+
+  /** Returns whether no later contact with another site can change this report. */
+  public boolean isFinal() {
+    return !revocable && (lossless || lossWindow.sourceFenced());
   }
 
   /** Returns the removed sites of {@code promotions} by name, each with its earliest start. */
@@ -118,11 +212,14 @@ public record PromotionReport(
         epoch,
         previousSource,
         dryRun,
+        refusal,
         drainResult,
         lossless,
         revocable,
         completeThrough,
         lossWindow,
+        windows,
+        unansweredSites,
         unfencedRemovedSites,
         partitionWindows);
   }

@@ -2,13 +2,13 @@ package io.headwater.cluster.model;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.record.Epochs;
-import io.headwater.replication.protocol.EpochClaim;
+import io.headwater.record.Version;
 import io.headwater.replication.state.SiteDirective;
-import io.headwater.replication.state.SiteDirective.RemoteSite;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,27 +16,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision 0 for the document computed from the configuration; one higher with each change
  * @param siteId random; tells this site from one that was created again under the same name
- * @param ownClaim the claim of this site's last promotion or handover, also after a demotion; null
- *     if its last epoch as the source was the first one or was handed over to it
- * @param relayedHandover the claim to {@code epoch} if that is a handover between two other sites
- *     whose target has not confirmed it
- * @param sites the other sites, removed ones included
- * @param remoteSites the operator's settings for each of {@code sites}
+ * @param clusterVersion the version of the formats that all nodes of the site use
+ * @param sites the addresses of the other sites, removed ones included
+ * @param sinks at the source, the settings that differ from the defaults
  * @param drain the switchover that currently makes the source refuse writes
+ * @param waitCause why this site's candidacy waits or has ended
  * @param promotion the last promotion of this site, without its detail per partition
  */
 public record SiteMetadata(
     long revision,
     long siteId,
+    int clusterVersion,
     SiteLayout layout,
-    long epoch,
-    String sourceSite,
-    @Nullable EpochClaim ownClaim,
-    @Nullable EpochClaim relayedHandover,
+    EpochState epochs,
+    SiteMembership membership,
+    VoterState voterState,
     List<SiteEntry> sites,
-    List<RemoteSite> remoteSites,
+    List<SinkSettings> sinks,
     @Nullable Drain drain,
+    @Nullable WaitCause waitCause,
     @Nullable PromotionReport promotion) {
+  /** The cluster version of this release. */
+  public static final int CLUSTER_VERSION = 1;
 
   /** A switchover's pause of writes, which ends by itself after {@code timeoutMillis}. */
   public record Drain(long drainId, String target, int coordinatorNodeId, long timeoutMillis) {}
@@ -79,25 +80,28 @@ public record SiteMetadata(
               new Placement(
                   Collections.nCopies(partitionCount, List.of(config.getNodeId())), List.of()));
     }
-    var document =
-        new SiteMetadata(
-            0,
-            siteId,
-            layout,
-            Epochs.NONE,
-            config.replication().initialSource(),
-            null,
-            null,
-            List.of(),
-            List.of(),
-            null,
-            null);
-    for (NodeConfig.RemoteSite site : config.replication().sites()) {
-      document =
-          document.putSite(
-              new SiteEntry(site.name(), 0, false, site.linkAddresses(), List.of(), false));
-    }
-    return document;
+    List<SiteEntry> sites =
+        config.replication().sites().stream()
+            .map(site -> new SiteEntry(site.name(), 0, site.linkAddresses(), List.of(), false))
+            .toList();
+    return new SiteMetadata(
+        0,
+        siteId,
+        CLUSTER_VERSION,
+        layout,
+        EpochState.createEmpty(config.replication().initialSource()),
+        new SiteMembership(
+            Version.ZERO,
+            Version.ZERO,
+            Stream.concat(Stream.of(config.cluster().site()), sites.stream().map(SiteEntry::name))
+                .map(name -> SiteMember.createNew(name, SiteMember.State.MEMBER))
+                .toList()),
+        VoterState.create(/* voter= */ false),
+        sites,
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   public List<Member> members() {
@@ -108,21 +112,43 @@ public record SiteMetadata(
     return layout.placement();
   }
 
-  /** Omits removed sites, except the source: it may have been promoted during its removal. */
+  /** Returns the site's promise. */
+  public long epoch() {
+    return epochs.promise();
+  }
+
+  public String sourceSite() {
+    return epochs.sourceSite();
+  }
+
   public SiteDirective toDirective() {
     return new SiteDirective(
         revision,
-        epoch,
-        sourceSite,
-        Epochs.NONE,
+        epoch(),
+        sourceSite(),
+        epochs.sourceSinceEpoch(),
         drain != null,
-        remoteSites.stream()
-            .filter(
+        listRemoteSites().stream()
+            .map(this::getSinkSettings)
+            .map(
                 site ->
-                    site.name().equals(sourceSite)
-                        || !Objects.requireNonNull(findSite(site.name())).removed())
+                    new SiteDirective.RemoteSite(
+                        site.name(),
+                        site.paused(),
+                        site.getResetId(epoch()),
+                        membership.isMember(site.name())))
             .toList(),
-        List.of());
+        epochs.listActiveEpochs().stream().map(EpochRecord::toKnownEpoch).toList());
+  }
+
+  /** Omits removed sites, except the source: it may have been promoted during its removal. */
+  public List<String> listRemoteSites() {
+    return sites.stream()
+        .map(SiteEntry::name)
+        .filter(
+            name ->
+                name.equals(sourceSite()) || !membership.hasState(name, SiteMember.State.REMOVED))
+        .toList();
   }
 
   public List<Integer> getNodeIds() {
@@ -133,31 +159,136 @@ public record SiteMetadata(
     return sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
   }
 
-  /** Throws {@link OperationException} unless {@code siteName} is the source. */
+  public SinkSettings getSinkSettings(String name) {
+    return sinks.stream()
+        .filter(sink -> sink.name().equals(name))
+        .findFirst()
+        .orElseGet(() -> SinkSettings.createDefault(name));
+  }
+
+  /** Throws {@link OperationException} unless the promise names {@code siteName}. */
   public void requireSource(String siteName) {
-    if (!sourceSite.equals(siteName)) {
+    if (!sourceSite().equals(siteName)) {
       throw new OperationException(
           OperationException.Kind.REFUSED,
-          "%s is a sink; run this command against the source, %s".formatted(siteName, sourceSite));
+          "%s is a sink; run this command against the source, %s"
+              .formatted(siteName, sourceSite()));
     }
+  }
+
+  /** Returns why this site is neither a working source nor a voter that has one, or null. */
+  public @Nullable WaitCause findWaitCause() {
+    if (epochs.isSource() || epoch() == Epochs.NONE) {
+      return null;
+    }
+    if (epochs.candidacy() != null) {
+      return waitCause != null ? waitCause : new WaitCause("a promotion is in progress", null);
+    }
+    if (epochs.isWithdrawn(epoch()) || findSite(sourceSite()) == null) {
+      return new WaitCause(
+          "there is no source, because the promotion of %s has not finished%s. Unless the previous source resumes by itself, run `promote`"
+              .formatted(sourceSite(), waitCause == null ? "" : ": " + waitCause.cause()),
+          WaitCause.Command.PROMOTE);
+    }
+    return voterState.waitCause();
   }
 
   public boolean hasDrain(long drainId) {
     return drain != null && drain.drainId() == drainId;
   }
 
+  public SiteMetadata endDrain(long drainId) {
+    return hasDrain(drainId) ? withDrain(null) : this;
+  }
+
+  /**
+   * Promises the epoch of {@code record}, unless the site has promised at least that. A promise
+   * ends any drain, and a new source withdraws all pauses and resets. The report of the site's last
+   * promotion stays only if it is final, and if another site is the candidate.
+   */
+  public SiteMetadata promiseEpoch(EpochRecord record) {
+    if (record.epoch() <= epoch()) {
+      return this;
+    }
+    SiteMetadata result =
+        withEpochs(epochs.promiseEpoch(record)).withDrain(null).withWaitCause(null);
+    if (!record.sourceSite().equals(sourceSite())) {
+      result = result.withSinks(List.of()).withVoterState(VoterState.create(voterState.voter()));
+    }
+    boolean keepsReport =
+        promotion != null && promotion.isFinal() && findSite(record.sourceSite()) != null;
+    return keepsReport ? result : result.withPromotion(null);
+  }
+
+  /** Makes this empty site the source of a new deployment, whose first epoch is {@code record}. */
+  public SiteMetadata createDeployment(EpochRecord record) {
+    SiteMetadata created = promiseEpoch(record).beginFork().becomeSource();
+    return created
+        .withEpochs(created.epochs.withRootEpoch(record.epoch()))
+        .withMembership(created.membership.markCommitted());
+  }
+
+  /** Moves this source to the higher epoch of {@code record}, without stopping its writes. */
+  public SiteMetadata raiseEpoch(EpochRecord record) {
+    return withEpochs(epochs.raiseEpoch(record))
+        .withMembership(membership.enterEpoch(record.epoch()))
+        .withDrain(null);
+  }
+
+  /** Starts the revisions of the promise, which this site is about to fork. */
+  public SiteMetadata beginFork() {
+    return withMembership(membership.enterEpoch(epoch()))
+        .withSites(sites.stream().map(site -> site.assignEpoch(epoch())).toList());
+  }
+
+  /** Records that all partitions have forked the promise. */
+  public SiteMetadata becomeSource() {
+    return withEpochs(epochs.becomeSource(epoch()))
+        .withVoterState(voterState.markVoter())
+        .withWaitCause(null);
+  }
+
+  /** Ends the candidacy for {@code epoch}, if this site still has it, because of {@code cause}. */
+  public SiteMetadata endCandidacy(long epoch, String cause) {
+    return epochs.hasCandidacy(epoch)
+        ? withEpochs(epochs.endCandidacy()).withWaitCause(new WaitCause(cause, null))
+        : this;
+  }
+
+  /** Adds or replaces {@code entry}. */
+  public SiteMetadata putSite(SiteEntry entry) {
+    List<SiteEntry> entries = new ArrayList<>(sites);
+    int index = sites.stream().map(SiteEntry::name).toList().indexOf(entry.name());
+    if (index < 0) {
+      entries.add(entry);
+    } else {
+      entries.set(index, entry);
+    }
+    return withSites(List.copyOf(entries));
+  }
+
+  public SiteMetadata updateSinkSettings(String name, UnaryOperator<SinkSettings> change) {
+    SinkSettings next = change.apply(getSinkSettings(name));
+    return withSinks(
+        sites.stream()
+            .map(site -> site.name().equals(name) ? next : getSinkSettings(site.name()))
+            .filter(sink -> !sink.equals(SinkSettings.createDefault(sink.name())))
+            .toList());
+  }
+
   public SiteMetadata withRevision(long value) {
     return new SiteMetadata(
         value,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
+        epochs,
+        membership,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
         drain,
+        waitCause,
         promotion);
   }
 
@@ -165,157 +296,95 @@ public record SiteMetadata(
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         value,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
+        epochs,
+        membership,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
         drain,
+        waitCause,
         promotion);
   }
 
-  /**
-   * Returns this document unless {@code newEpoch} is higher. A new epoch ends any drain, and a new
-   * source withdraws all pauses and resets. An epoch of this site outdates the report of its last
-   * promotion.
-   */
-  public SiteMetadata raiseEpoch(long newEpoch, String newSource) {
-    if (newEpoch <= epoch) {
-      return this;
-    }
-    List<RemoteSite> settings =
-        newSource.equals(sourceSite)
-            ? remoteSites
-            : remoteSites.stream()
-                .map(site -> new RemoteSite(site.name(), false, 0, true))
-                .toList();
-    boolean local = findSite(newSource) == null;
-    EpochClaim claim = ownClaim;
-    if (local) {
-      claim =
-          Epochs.hasSameIdentifier(newEpoch, epoch) && newSource.equals(sourceSite)
-              ? getClaim().raiseEpoch(newEpoch)
-              : null;
-    }
-    PromotionReport report = local ? null : promotion;
-    return new SiteMetadata(
-        revision, siteId, layout, newEpoch, newSource, claim, null, sites, settings, null, report);
-  }
-
-  /** Makes this site the source by {@code claim}, unless the document has a higher epoch. */
-  public SiteMetadata claimEpoch(EpochClaim claim) {
-    return claim.epoch() <= epoch
-        ? this
-        : raiseEpoch(claim.epoch(), claim.sourceSite()).withOwnClaim(claim);
-  }
-
-  /** Like {@link #claimEpoch}; changes of sinks at the empty site then supersede earlier ones. */
-  public SiteMetadata claimRestoredEpoch(EpochClaim claim) {
-    SiteMetadata result = claimEpoch(claim);
-    if (claim.epoch() > epoch) {
-      for (SiteEntry site : sites) {
-        result = result.putSite(site.assignEpoch(claim.epoch()));
-      }
-    }
-    return result;
-  }
-
-  /** Enters the higher epoch of {@code claim}. Only its target makes a handover followed. */
-  public SiteMetadata acceptClaim(EpochClaim claim) {
-    boolean relayed = claim.isHandover() && findSite(claim.sourceSite()) != null;
-    return raiseEpoch(claim.epoch(), claim.sourceSite())
-        .withRelayedHandover(relayed ? claim : null);
-  }
-
-  /** Records that the current epoch is followed. */
-  public SiteMetadata confirmClaim() {
-    return relayedHandover != null
-        ? withRelayedHandover(null)
-        : withOwnClaim(EpochClaim.createFollowed(epoch, sourceSite));
-  }
-
-  private SiteMetadata withRelayedHandover(@Nullable EpochClaim value) {
+  public SiteMetadata withEpochs(EpochState value) {
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
         value,
+        membership,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
         drain,
+        waitCause,
         promotion);
   }
 
-  private SiteMetadata withOwnClaim(EpochClaim value) {
+  public SiteMetadata withMembership(SiteMembership value) {
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
+        epochs,
         value,
-        relayedHandover,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
         drain,
+        waitCause,
         promotion);
   }
 
-  /** Returns the claim to {@link #epoch}. */
-  public EpochClaim getClaim() {
-    return Objects.requireNonNullElse(
-        findStoredClaim(), EpochClaim.createFollowed(epoch, sourceSite));
-  }
-
-  private @Nullable EpochClaim findStoredClaim() {
-    return ownClaim != null && ownClaim.epoch() == epoch ? ownClaim : relayedHandover;
-  }
-
-  /** Adds or replaces {@code entry}. A removal ends the site's pause, reset and switchover. */
-  public SiteMetadata putSite(SiteEntry entry) {
-    List<SiteEntry> entries = new ArrayList<>(sites);
-    List<RemoteSite> settings = new ArrayList<>(remoteSites);
-    var defaults = new RemoteSite(entry.name(), false, 0, true);
-    int index = sites.stream().map(SiteEntry::name).toList().indexOf(entry.name());
-    if (index < 0) {
-      entries.add(entry);
-      settings.add(defaults);
-    } else {
-      entries.set(index, entry);
-      settings.set(index, entry.removed() ? defaults : settings.get(index));
-    }
-    boolean endsDrain = entry.removed() && drain != null && drain.target().equals(entry.name());
+  public SiteMetadata withVoterState(VoterState value) {
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
-        List.copyOf(entries),
-        List.copyOf(settings),
-        endsDrain ? null : drain,
+        epochs,
+        membership,
+        value,
+        sites,
+        sinks,
+        drain,
+        waitCause,
         promotion);
   }
 
-  public SiteMetadata withRemoteSites(List<RemoteSite> value) {
+  private SiteMetadata withSites(List<SiteEntry> value) {
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
+        epochs,
+        membership,
+        voterState,
+        value,
+        sinks,
+        drain,
+        waitCause,
+        promotion);
+  }
+
+  private SiteMetadata withSinks(List<SinkSettings> value) {
+    return new SiteMetadata(
+        revision,
+        siteId,
+        clusterVersion,
+        layout,
+        epochs,
+        membership,
+        voterState,
         sites,
         value,
         drain,
+        waitCause,
         promotion);
   }
 
@@ -323,33 +392,47 @@ public record SiteMetadata(
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
+        epochs,
+        membership,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
+        value,
+        waitCause,
+        promotion);
+  }
+
+  public SiteMetadata withWaitCause(@Nullable WaitCause value) {
+    return new SiteMetadata(
+        revision,
+        siteId,
+        clusterVersion,
+        layout,
+        epochs,
+        membership,
+        voterState,
+        sites,
+        sinks,
+        drain,
         value,
         promotion);
   }
 
-  public SiteMetadata endDrain(long drainId) {
-    return hasDrain(drainId) ? withDrain(null) : this;
-  }
-
-  public SiteMetadata withPromotion(PromotionReport value) {
+  public SiteMetadata withPromotion(@Nullable PromotionReport value) {
     return new SiteMetadata(
         revision,
         siteId,
+        clusterVersion,
         layout,
-        epoch,
-        sourceSite,
-        ownClaim,
-        relayedHandover,
+        epochs,
+        membership,
+        voterState,
         sites,
-        remoteSites,
+        sinks,
         drain,
+        waitCause,
         value);
   }
 }

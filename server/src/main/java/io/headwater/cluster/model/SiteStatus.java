@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param upstream at a sink, how current this site is; null at the source
  * @param sinks empty at a sink
  * @param unresolvedWrites those of this site and, at the source, of its sinks
+ * @param voter false while the site is a learner
+ * @param waiting why the site is neither a working source nor a voter that has one, or null
  * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
  * @param loadingPartitions partitions whose leader reports that they lack their data
  * @param outages what the unavailable and the loading partitions wait for
@@ -39,6 +41,9 @@ public record SiteStatus(
     long tombstoneBytes,
     @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites,
     int partitionCount,
+    int clusterVersion,
+    boolean voter,
+    @Nullable WaitCause waiting,
     List<Integer> unavailablePartitions,
     List<Integer> loadingPartitions,
     List<Outage> outages,
@@ -105,6 +110,8 @@ public record SiteStatus(
   /**
    * One sink, as the source sees it.
    *
+   * @param member false while the site joins
+   * @param waiting why it does not follow this source or is not admitted, or null
    * @param pendingWrites null unless every partition has a current count
    * @param queueOverflowCount the sum over the partitions, so every outage that overflows one
    *     raises it
@@ -113,6 +120,8 @@ public record SiteStatus(
    */
   public record Sink(
       String name,
+      boolean member,
+      @Nullable WaitCause waiting,
       @JsonUnwrapped Progress progress,
       @Nullable Long pendingWrites,
       long queueBytes,

@@ -126,7 +126,12 @@ public final class CopyOperations {
     SiteMetadata document = group.getDocument();
     List<String> current = new ArrayList<>(List.of(context.getSiteName()));
     List<String> removed = new ArrayList<>();
-    document.sites().forEach(site -> (site.removed() ? removed : current).add(site.name()));
+    document
+        .sites()
+        .forEach(
+            site ->
+                (!document.listRemoteSites().contains(site.name()) ? removed : current)
+                    .add(site.name()));
     return new SiteList(
         current,
         removed,

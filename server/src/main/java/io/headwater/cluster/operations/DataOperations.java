@@ -19,7 +19,6 @@ import io.headwater.replication.KeyVersion;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.backup.RestoreStep;
-import io.headwater.replication.protocol.EpochClaim;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -164,7 +163,7 @@ public final class DataOperations {
         .thenComposeAsync(
             _ ->
                 beginPartitions(request, false)
-                    .thenCompose(partitions -> planRestore(request, partitions)),
+                    .thenApply(partitions -> new RestorePlan(Epochs.NONE, partitions)),
             context.scheduler());
   }
 
@@ -246,43 +245,6 @@ public final class DataOperations {
                     REFUSED, context.getSiteName() + " has already been restored from this backup");
               }
               return partitions;
-            });
-  }
-
-  /**
-   * Loading partitions ignore the site's epoch, so no other site learns of it before they finish.
-   */
-  private CompletableFuture<RestorePlan> planRestore(
-      BeginRequest request, List<Integer> partitions) {
-    boolean needsEpoch = request.asSource() && partitions.size() == getPartitions().size();
-    return metadata
-        .readDocument()
-        .thenCompose(
-            document -> {
-              long floor = Math.max(document.epoch(), request.backupEpoch());
-              long epoch =
-                  needsEpoch
-                      ? Epochs.createAbove(floor, request.aboveEpoch(), context.random())
-                      : Epochs.NONE;
-              // The site has no writes of its own, so it may succeed epochs that it has missed.
-              var claim =
-                  new EpochClaim(
-                      epoch,
-                      context.getSiteName(),
-                      Math.max(floor, Epochs.getHighestEpoch(request.aboveEpoch())),
-                      false);
-              return metadata.updateDocument(current -> current.claimRestoredEpoch(claim));
-            })
-        .thenApply(
-            document -> {
-              boolean source = document.sourceSite().equals(context.getSiteName());
-              if (request.asSource() && !source) {
-                throw new OperationException(
-                    REFUSED,
-                    document.sourceSite()
-                        + " has become the source; empty this site and restore it as a sink");
-              }
-              return new RestorePlan(source ? document.epoch() : Epochs.NONE, partitions);
             });
   }
 

@@ -18,50 +18,43 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a promotion's request for a switchover to the source, and the replies back. The leaders
- * of partition 0 exchange the messages. The sink repeats its request, and the source answers each
- * copy with the current state and a token of {@link RequestLeases}. The source drains and hands
- * over only while requests return its tokens, so it does neither for a command that has ended.
+ * Carries a promotion's request for a drain to the source, and the replies back. The leaders of
+ * partition 0 exchange the messages. The sink repeats its request, and the source answers each copy
+ * with the current state and a token of {@link RequestLeases}. The source drains only while
+ * requests return its tokens, so it refuses no writes for a command that has ended.
  */
 public final class DrainMessages {
-  /** Asks {@code sourceSite} to hand over {@code epoch}. */
+  /** Asks {@code sourceSite} to drain {@code epoch}, or a raise of it. */
   public record Request(long requestId, String sourceSite, long epoch) {}
 
   /**
    * The state of a request at the source. With neither a result nor a failure, it is in progress.
    *
-   * @param newEpoch the requesting site's epoch if {@code result} is {@code DRAINED}
+   * @param epoch the drained epoch if {@code result} is {@code DRAINED}
+   * @param drainId identifies that drain
    */
-  record Reply(@Nullable DrainResult result, long newEpoch, @Nullable String failure) {
-    static final Reply IN_PROGRESS = new Reply(null, Epochs.NONE, null);
+  record Reply(@Nullable DrainResult result, long epoch, long drainId, @Nullable String failure) {
+    static final Reply IN_PROGRESS = new Reply(null, Epochs.NONE, 0, null);
 
     static Reply createUndrained(DrainResult result) {
-      return new Reply(result, Epochs.NONE, null);
+      return new Reply(result, Epochs.NONE, 0, null);
     }
   }
 
-  /**
-   * Whether the link took a request, and the reply that has arrived since the previous one.
-   *
-   * @param issuerId identifies the process that has sent {@code reply}
-   */
-  public record Exchange(boolean sent, @Nullable Reply reply, long issuerId) {}
+  /** Whether the link took a request, and the reply that has arrived since the previous one. */
+  public record Exchange(boolean sent, @Nullable Reply reply) {}
 
   public static final Procedure<Request, Exchange> SEND_REQUEST =
       new Procedure<>("send_drain_request", Request.class, Exchange.class);
 
   /** Covers a round trip at the highest lag at which a source drains. */
-  static final Duration LEASE_DURATION = Duration.ofSeconds(5);
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(5);
 
   /** More concurrent promotions than this can lose replies and repeat a drain. */
   private static final int MAX_REQUEST_COUNT = 64;
 
-  /** One switchover, which all requests of {@code site} for {@code epoch} share while it runs. */
+  /** One drain, which all requests of {@code site} for {@code epoch} share while it runs. */
   private record Attempt(String site, long epoch, CompletableFuture<Reply> reply) {}
-
-  private record Lease(long issuerId, long token) {
-    static final Lease NONE = new Lease(0, RequestLeases.NO_TOKEN);
-  }
 
   private final RequestLeases leases;
   private final LocalNode node;
@@ -69,8 +62,8 @@ public final class DrainMessages {
   private final SequencedMap<Long, Attempt> attemptsByRequestId = new LinkedHashMap<>();
   private final SequencedMap<Long, Reply> repliesByRequestId = new LinkedHashMap<>();
 
-  /** At a sink, the lease of each request's last reply. */
-  private final SequencedMap<Long, Lease> leasesByRequestId = new LinkedHashMap<>();
+  /** At a sink, the token of each request's last reply. */
+  private final SequencedMap<Long, Long> tokensByRequestId = new LinkedHashMap<>();
 
   /** At the source, the last valid token that each sink has returned. */
   private final Map<String, Long> tokensBySite = new HashMap<>();
@@ -82,7 +75,7 @@ public final class DrainMessages {
   }
 
   public Exchange sendRequest(Request request) {
-    Lease lease = leasesByRequestId.getOrDefault(request.requestId(), Lease.NONE);
+    long token = tokensByRequestId.getOrDefault(request.requestId(), RequestLeases.NO_TOKEN);
     boolean sent =
         node.sendSiteMessage(
             request.sourceSite(),
@@ -91,9 +84,9 @@ public final class DrainMessages {
                     .beginMessage()
                     .writeLong(request.requestId())
                     .writeLong(request.epoch())
-                    .writeLong(lease.token())
+                    .writeLong(token)
                     .toByteArray());
-    return new Exchange(sent, repliesByRequestId.remove(request.requestId()), lease.issuerId());
+    return new Exchange(sent, repliesByRequestId.remove(request.requestId()));
   }
 
   public void handleRequest(String remoteSite, ByteReader reader) {
@@ -119,8 +112,9 @@ public final class DrainMessages {
         new Reply(
             reader.readNullable(input -> input.readEnum(DrainResult.values())),
             reader.readLong(),
+            reader.readLong(),
             reader.readNullable(ByteReader::readString));
-    putBounded(leasesByRequestId, requestId, new Lease(reader.readLong(), reader.readLong()));
+    putBounded(tokensByRequestId, requestId, reader.readLong());
     putBounded(repliesByRequestId, requestId, reply);
   }
 
@@ -136,7 +130,7 @@ public final class DrainMessages {
                     site,
                     epoch,
                     switchover
-                        .handOverEpoch(
+                        .drainForPromotion(
                             epoch,
                             site,
                             () ->
@@ -154,7 +148,10 @@ public final class DrainMessages {
 
   private static Reply describeFailure(Throwable failure) {
     return new Reply(
-        null, Epochs.NONE, String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
+        null,
+        Epochs.NONE,
+        0,
+        String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
   }
 
   private byte[] encodeReply(long requestId, Reply reply) {
@@ -162,9 +159,9 @@ public final class DrainMessages {
         .beginMessage()
         .writeLong(requestId)
         .writeNullable(reply.result(), (result, output) -> output.writeEnum(result))
-        .writeLong(reply.newEpoch())
+        .writeLong(reply.epoch())
+        .writeLong(reply.drainId())
         .writeNullable(reply.failure(), (failure, output) -> output.writeString(failure))
-        .writeLong(leases.getIssuerId())
         .writeLong(leases.issueToken())
         .toByteArray();
   }

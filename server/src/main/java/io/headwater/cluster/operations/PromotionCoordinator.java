@@ -3,271 +3,287 @@ package io.headwater.cluster.operations;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
-import io.headwater.cluster.metadata.MetadataClient;
-import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.Candidacy;
+import io.headwater.cluster.model.Candidacy.Kind;
 import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.operations.DrainMessages.Reply;
-import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.operations.PromotionPlanner.Plan;
 import io.headwater.cluster.rpc.CallResults;
-import io.headwater.cluster.status.StatusCollector;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.record.Epochs;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes this site the source. A reachable source is asked for a switchover first. Otherwise the
- * only decision is one metadata change, which names a new epoch and this site; partition leaders
- * then promote themselves. So a promotion finishes without its coordinator, and repeating the
- * command only waits and reports.
+ * One command that makes this site the source. It probes the members, has a reachable source
+ * drained, and stores a {@link Candidacy}. That is its only decision, so the promotion finishes
+ * without it, and repeating the command waits and reports.
  */
 final class PromotionCoordinator {
-  /**
-   * The operator's options.
-   *
-   * @param aboveEpoch the new epoch's number exceeds this one and all that the site knows
-   * @param force see {@link SiteOperations#forcePromotion}
-   */
-  record Options(boolean dryRun, int aboveEpoch, boolean force) {}
-
   private static final Duration PROMOTION_TIMEOUT = Duration.ofMinutes(2);
 
-  /** How long the report waits for a drained source to confirm its position in each partition. */
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+  /** The time for a drained source's promise, or for another command's candidacy. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ControlContext context;
-  private final MetadataClient metadata;
-  private final StatusCollector collector;
-  private final CallClient calls;
-  private final Options options;
+  /** How long a candidacy may lack sites before the command fails. */
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
 
-  PromotionCoordinator(
-      ControlContext context,
-      MetadataClient metadata,
-      StatusCollector collector,
-      CallClient calls,
-      Options options) {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
+
+  private final SiteContext context;
+  private final PromotionOptions options;
+  private final PromotionPlanner planner;
+
+  /** The candidacy that the site had when this command began to probe. */
+  private long previousCandidacyEpoch = Epochs.NONE;
+
+  private long previousPromise = Epochs.NONE;
+  private @Nullable DrainResult drainResult;
+
+  PromotionCoordinator(SiteContext context, SiteQueries queries, PromotionOptions options) {
     this.context = context;
-    this.metadata = metadata;
-    this.collector = collector;
-    this.calls = calls;
     this.options = options;
+    planner = new PromotionPlanner(context, queries, context.getSiteName(), options);
   }
 
   CompletableFuture<PromotionReport> promoteSite() {
-    return SiteState.readState(metadata, collector).thenCompose(this::startPromotion);
-  }
-
-  private CompletableFuture<PromotionReport> startPromotion(SiteState state) {
-    List<TakeoverStatus> statuses = state.statuses();
-    long seededCount = statuses.stream().filter(TakeoverStatus::learner).count();
-    if (seededCount > 0) {
-      throw new OperationException(
-          REFUSED,
-          "%d of %d partitions of %s were seeded from a backup and have not completed a fullsync since. Promote another sink, or run `restore --as source` at another, empty site, which adopts the newer records of this one. Keep the data of this site: it may be their only copy"
-              .formatted(seededCount, statuses.size(), context.getSiteName()));
-    }
-    SiteMetadata known = state.document();
-    for (TakeoverStatus status : statuses) {
-      known = known.raiseEpoch(status.replication().epoch(), status.replication().sourceSite());
-    }
-    long knownEpoch = known.epoch();
-    String sourceSite = known.sourceSite();
-    if (isLocalSource(known) && Epochs.getNumber(knownEpoch) <= 1 && options.aboveEpoch() == 0) {
-      throw new OperationException(REFUSED, context.getSiteName() + " is already the source");
-    }
-    EpochClaim claim = createClaim(known, statuses);
-    if (isLocalSource(known) && isRepetition(known.getClaim(), claim)) {
-      return awaitPromotion(knownEpoch, null);
-    }
-    long unseededCount = statuses.stream().filter(status -> !status.replication().seeded()).count();
-    if (unseededCount > 0) {
-      throw new OperationException(
-          REFUSED,
-          "%d of %d partitions of %s have never completed a fullsync or have lost replicas since, so their data is incomplete"
-              .formatted(unseededCount, statuses.size(), context.getSiteName()));
-    }
-    if (options.dryRun()) {
-      SortedMap<Integer, Promotion> forecasts = new TreeMap<>();
-
-      return CompletableFuture.completedFuture(
-          PromotionReport.combinePartitions(claim.epoch(), true, false, forecasts));
-    }
-    if (isLocalSource(known) || options.force()) {
-      return commitEpoch(
-          knownEpoch,
-          current ->
-              current.claimEpoch(createClaim(current.raiseEpoch(knownEpoch, sourceSite), statuses)),
-          isLocalSource(known) ? null : DrainResult.SKIPPED);
-    }
-    var drain = new SourceDrain(context, collector, calls, known);
-    return drain
-        .drainSource()
-        .thenCompose(
-            reply ->
-                commitEpoch(
-                    knownEpoch,
-                    current ->
-                        applyReply(
-                            current.raiseEpoch(drain.getSourceEpoch(), sourceSite),
-                            statuses,
-                            reply),
-                    reply.result()));
-  }
-
-  private EpochClaim createClaim(SiteMetadata known, List<TakeoverStatus> statuses) {
-    // Writes of an epoch that no sink followed may be older than those that sinks have shown
-    // since. Until they are exported, the site's data derives only from that epoch's base.
-    EpochClaim previous = known.ownClaim();
-    EpochClaim handover = known.relayedHandover();
-    long baseEpoch = handover == null ? known.epoch() : handover.baseEpoch();
-    long handoverEpoch = handover == null ? Epochs.NONE : handover.epoch();
-    if (previous != null
-        && !previous.isFollowed()
-        && (previous.epoch() == known.epoch()
-            || (!previous.isHandover() && statuses.stream().anyMatch(TakeoverStatus::source)))) {
-      baseEpoch = previous.baseEpoch();
-      handoverEpoch = previous.handoverEpoch();
-    }
-    return new EpochClaim(
-        Epochs.createAbove(known.epoch(), options.aboveEpoch(), context.random()),
-        context.getSiteName(),
-        options.force()
-            ? Math.max(baseEpoch, Epochs.getHighestEpoch(options.aboveEpoch()))
-            : baseEpoch,
-        options.force(),
-        handoverEpoch);
-  }
-
-  /** Returns whether this site's {@code current} claim achieves all that {@code next} would. */
-  private boolean isRepetition(EpochClaim current, EpochClaim next) {
-    boolean stronger = next.hasLaterBase(current) || (next.forced() && !current.forced());
-    return Epochs.getNumber(current.epoch()) > options.aboveEpoch()
-        && (current.isFollowed() || !stronger);
-  }
-
-  private SiteMetadata applyReply(
-      SiteMetadata current, List<TakeoverStatus> statuses, Reply reply) {
-    if (reply.result() == DrainResult.DRAINED) {
-      return current.raiseEpoch(reply.newEpoch(), context.getSiteName());
-    }
-    EpochClaim claim = createClaim(current, statuses);
-    // A source that has lost data may still stream its other partitions to a sink.
-    return current.claimEpoch(
-        new EpochClaim(
-            claim.epoch(),
-            claim.sourceSite(),
-            claim.baseEpoch(),
-            reply.result() == DrainResult.SOURCE_LOST_DATA,
-            claim.handoverEpoch()));
+    return pollDocument(
+            document -> options.dryRun() || !isCandidate(document) || needsOperator(document),
+            HANDOVER_TIMEOUT)
+        .thenCompose(this::startPromotion);
   }
 
   /**
-   * Commits {@code change} unless the site has left {@code knownEpoch} meanwhile, other than by a
-   * raise of that epoch.
+   * Promotes the previous source after its successor has withdrawn. It replaces no other source.
    */
-  private CompletableFuture<PromotionReport> commitEpoch(
-      long knownEpoch, UnaryOperator<SiteMetadata> change, @Nullable DrainResult drain) {
-    return metadata
-        .updateDocument(
-            current ->
-                current.epoch() <= knownEpoch
-                        || Epochs.hasSameIdentifier(current.epoch(), knownEpoch)
-                    ? change.apply(current)
-                    : current)
+  CompletableFuture<?> resumeSource() {
+    return planner
+        .planCandidacy(Kind.FAILOVER, null, /* checksSource= */ true)
         .thenCompose(
-            committed -> {
-              if (!isLocalSource(committed)) {
-                throw createSupersededError(committed.epoch(), committed.sourceSite());
-              }
-              // A concurrent command may have started the epoch in another way.
-              boolean handedOver = committed.ownClaim() == null;
-              return awaitPromotion(
-                  committed.epoch(), handedOver == (drain == DrainResult.DRAINED) ? drain : null);
+            plan -> {
+              EpochRecord base = plan.requireAccepted().findBaseEpoch();
+              return context
+                  .metadata()
+                  .updateDocument(
+                      document ->
+                          document.epochs().shouldResumeSource(context.getSiteName())
+                                  && base != null
+                                  && base.sourceSite().equals(context.getSiteName())
+                              ? storeCandidacy(document, plan, plan.candidacy())
+                              : document);
             });
   }
 
-  private boolean isLocalSource(SiteMetadata document) {
-    return document.sourceSite().equals(context.getSiteName());
+  private CompletableFuture<PromotionReport> startPromotion(SiteMetadata document) {
+    boolean exceedsOption = Epochs.getNumber(document.epoch()) > options.aboveEpoch();
+    if (document.epochs().isSource() && exceedsOption) {
+      if (Epochs.getNumber(document.epochs().sourceSinceEpoch()) <= 1 && !options.restore()) {
+        throw new OperationException(REFUSED, context.getSiteName() + " is already the source");
+      }
+      return awaitWrites(document);
+    }
+    if (isCandidate(document)
+        && document.epochs().hasCandidacy(document.epoch())
+        && exceedsOption
+        && !needsOperator(document)
+        && !options.force()
+        && !options.dryRun()) {
+      return awaitCandidacy();
+    }
+    rememberState(document);
+
+    String source = document.sourceSite();
+    if (options.force() && !options.dryRun()) {
+      drainResult = source.equals(context.getSiteName()) ? null : DrainResult.SKIPPED;
+      return planner
+          .planCandidacy(options.getKind(), null, /* checksSource= */ false)
+          .thenCompose(plan -> runCandidacy(plan.requireAccepted(), plan.candidacy()));
+    }
+    return planner
+        .planCandidacy(options.getKind(), source, /* checksSource= */ options.restore())
+        .thenCompose(
+            plan ->
+                options.dryRun()
+                    ? CompletableFuture.completedFuture(planner.forecastPromotion(plan))
+                    : drainSource(document, plan.requireAccepted()));
   }
 
-  /** Waits until all partitions accept writes in {@code epoch}, or in a later one of this site. */
-  private CompletableFuture<PromotionReport> awaitPromotion(
-      long epoch, @Nullable DrainResult drain) {
-    long confirmationDeadlineNanos =
-        context.computeDeadline(
-            drain == DrainResult.DRAINED ? CONFIRMATION_TIMEOUT : Duration.ZERO);
-    return context
-        .pollUntil(
-            collector::getTakeoverStatuses,
-            results -> {
-              var promotions = collectPromotions(results, findLatestEpoch(results, epoch)).values();
-              return results.errors().isEmpty()
-                  && promotions.size() == results.values().size()
-                  && (context.hasPassed(confirmationDeadlineNanos)
-                      || promotions.stream().allMatch(Promotion::lossless));
-            },
-            context.computeDeadline(PROMOTION_TIMEOUT))
+  private CompletableFuture<PromotionReport> drainSource(SiteMetadata document, Plan plan) {
+    EpochRecord base = plan.findBaseEpoch();
+    if (options.restore()
+        || base == null
+        || !document.listRemoteSites().contains(base.sourceSite())) {
+      return runCandidacy(plan, plan.candidacy());
+    }
+    return new SourceDrain(context.control(), context.collector(), context.calls(), base)
+        .drainSource()
         .thenCompose(
-            results -> {
-              int partitionCount = results.requireAll().size();
-              long latestEpoch = findLatestEpoch(results, epoch);
-              SortedMap<Integer, Promotion> promotions = collectPromotions(results, latestEpoch);
+            reply -> {
+              drainResult = reply.result();
+              return reply.result() == DrainResult.DRAINED
+                  ? runHandover(plan, base.sourceSite(), reply)
+                  : runFailover(base.sourceSite());
+            });
+  }
+
+  private CompletableFuture<PromotionReport> runFailover(String source) {
+    boolean lostData = drainResult == DrainResult.SOURCE_LOST_DATA;
+    boolean answers = lostData || drainResult == DrainResult.NOT_SOURCE;
+    return planner
+        .planCandidacy(
+            lostData ? Kind.SOURCE_RECOVERY : Kind.FAILOVER,
+            answers ? null : source,
+            /* checksSource= */ !lostData)
+        .thenCompose(plan -> runCandidacy(plan, plan.candidacy()));
+  }
+
+  private CompletableFuture<PromotionReport> runHandover(Plan first, String source, Reply reply) {
+    // With two sites, the first probe has not waited for the source.
+    CompletableFuture<Plan> complete =
+        Epochs.hasMajorityLevel(first.candidacy().getEpoch())
+            ? CompletableFuture.completedFuture(first)
+            : planner.planCandidacy(Kind.HANDOVER, null, /* checksSource= */ false);
+    return complete.thenCompose(
+        plan ->
+            runCandidacy(
+                plan,
+                planner.createHandover(plan.candidacy(), source, reply.drainId(), reply.epoch())));
+  }
+
+  /** Stores {@code candidacy}, unless a concurrent command has stored or finished one. */
+  private CompletableFuture<PromotionReport> runCandidacy(Plan plan, Candidacy candidacy) {
+    return context
+        .metadata()
+        .updateDocument(
+            document -> {
+              if (hasNewCandidacy(document)) {
+                return document;
+              }
+              // The command fails, so a handover that it has given up must not proceed later.
+              return plan.refusal() == null
+                  ? storeCandidacy(document, plan, candidacy)
+                  : endUnpromisedHandover(document);
+            })
+        .thenCompose(
+            document -> {
+              if (!hasNewCandidacy(document)) {
+                plan.requireAccepted();
+              }
+              if (!document.epochs().hasCandidacy(candidacy.getEpoch())
+                  && document.epoch() != candidacy.getEpoch()
+                  && drainResult != DrainResult.DRAINED) {
+                drainResult = null;
+              }
+              return candidacy.kind() == Kind.HANDOVER ? awaitHandover() : awaitCandidacy();
+            });
+  }
+
+  private static SiteMetadata storeCandidacy(
+      SiteMetadata document, Plan plan, Candidacy candidacy) {
+    return PromotionPlanner.storeCandidacy(
+        document, candidacy, plan.quorum().getMembership(), plan.quorum().getRootEpoch());
+  }
+
+  private static SiteMetadata endUnpromisedHandover(SiteMetadata document) {
+    return awaitsHandover(document)
+        ? document.withEpochs(document.epochs().endCandidacy())
+        : document;
+  }
+
+  private CompletableFuture<PromotionReport> awaitHandover() {
+    return pollDocument(document -> !awaitsHandover(document), HANDOVER_TIMEOUT)
+        .thenCompose(
+            document -> {
+              if (!awaitsHandover(document)) {
+                return awaitCandidacy();
+              }
+              rememberState(document);
+              drainResult = DrainResult.INTERRUPTED;
+              return runFailover(document.sourceSite());
+            });
+  }
+
+  private CompletableFuture<PromotionReport> awaitCandidacy() {
+    long quorumDeadlineNanos = context.control().computeDeadline(QUORUM_TIMEOUT);
+    return pollDocument(
+            document ->
+                !isCandidate(document)
+                    || (needsOperator(document)
+                        && context.control().hasPassed(quorumDeadlineNanos)),
+            PROMOTION_TIMEOUT)
+        .thenCompose(
+            document -> {
+              WaitCause waitCause = document.waitCause();
+              if (isCandidate(document)) {
+                throw new OperationException(
+                    UNAVAILABLE,
+                    "the promotion continues, and repeating this command waits for it"
+                        + (waitCause == null ? "" : "; " + waitCause.cause()));
+              }
+              if (document.epochs().isSource()) {
+                return awaitWrites(document);
+              }
+              throw waitCause == null
+                  ? PromotionPlanner.createSupersededError(document)
+                  : new OperationException(
+                      REFUSED, "the promotion was withdrawn: " + waitCause.cause());
+            });
+  }
+
+  /** Waits until all partitions accept writes, and stores the report. */
+  private CompletableFuture<PromotionReport> awaitWrites(SiteMetadata promoted) {
+    long epoch = promoted.epochs().sourceSinceEpoch();
+    int partitionCount = promoted.placement().getPartitions().size();
+    return context
+        .control()
+        .pollUntil(
+            () ->
+                context
+                    .collector()
+                    .getTakeoverStatuses()
+                    .thenApply(results -> collectPromotions(results, epoch)),
+            promotions -> promotions.size() == partitionCount,
+            context.control().computeDeadline(WRITE_TIMEOUT))
+        .thenCompose(
+            promotions -> {
               if (promotions.size() < partitionCount) {
                 throw new OperationException(
                     UNAVAILABLE,
-                    ("only %d of %d partitions accept writes after %d s; the promotion continues,"
-                            + " and repeating this command waits for it; `status` shows whether it waits for a sink's newer records")
+                    "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`"
                         .formatted(
-                            promotions.size(), partitionCount, PROMOTION_TIMEOUT.toSeconds()));
+                            context.getSiteName(),
+                            promotions.size(),
+                            partitionCount,
+                            WRITE_TIMEOUT.toSeconds()));
               }
-              return storeReport(latestEpoch, promotions);
-            })
-        .thenApply(report -> report.withDetail(drain, report.partitions()));
+              PromotionReport report =
+                  PromotionReport.combinePartitions(promoted.epochs(), promotions);
+              return context
+                  .metadata()
+                  .updateDocument(
+                      current ->
+                          current.epoch() == promoted.epoch()
+                              ? current.withPromotion(report.withoutDetail())
+                              : current)
+                  .thenApply(_ -> report.withDetail(drainResult, report.partitions()));
+            });
   }
 
-  private CompletableFuture<PromotionReport> storeReport(
-      long epoch, SortedMap<Integer, Promotion> promotions) {
-    Function<SiteMetadata, PromotionReport> createReport =
-        document ->
-            PromotionReport.combinePartitions(
-                epoch, false, !document.getClaim().isFollowed(), promotions);
-    return metadata
-        .updateDocument(
-            current ->
-                current.epoch() == epoch
-                    ? current.withPromotion(createReport.apply(current).withoutDetail())
-                    : current)
-        .thenApply(createReport);
-  }
-
-  /** Returns the highest epoch from {@code epoch} on. Throws if another site is its source. */
-  private long findLatestEpoch(CallResults<TakeoverStatus> results, long epoch) {
-    long latestEpoch = epoch;
-    for (TakeoverStatus partition : results.values().values()) {
-      ReplicationStatus status = partition.replication();
-      if (status.epoch() > epoch && !status.sourceSite().equals(context.getSiteName())) {
-        throw createSupersededError(status.epoch(), status.sourceSite());
-      }
-      latestEpoch = Math.max(latestEpoch, status.epoch());
-    }
-    return latestEpoch;
-  }
-
-  /** Returns the promotions of the partitions that accept writes in {@code epoch}. */
-  private static SortedMap<Integer, Promotion> collectPromotions(
+  /** Returns the promotions of the partitions that accept writes in {@code epoch} or a raise. */
+  private SortedMap<Integer, Promotion> collectPromotions(
       CallResults<TakeoverStatus> results, long epoch) {
     SortedMap<Integer, Promotion> promotions = new TreeMap<>();
     results
@@ -275,19 +291,59 @@ final class PromotionCoordinator {
         .forEach(
             (partition, takeoverStatus) -> {
               ReplicationStatus status = takeoverStatus.replication();
+              if (status.epoch() > epoch && !status.sourceSite().equals(context.getSiteName())) {
+                throw PromotionPlanner.createSupersededError(status.epoch(), status.sourceSite());
+              }
               Promotion promotion = status.promotion();
-              if (status.epoch() == epoch && status.acceptingWrites() && promotion != null) {
+              if (status.epoch() >= epoch && status.acceptingWrites() && promotion != null) {
                 promotions.put(partition, promotion);
               }
             });
     return promotions;
   }
 
-  private static OperationException createSupersededError(long epoch, String sourceSite) {
-    return new OperationException(
-        REFUSED,
-        ("the promotion was superseded: %s is the source in the higher epoch %s. To replace a"
-                + " source that another sink follows, use `switchover` or `promote --force`")
-            .formatted(sourceSite, Epochs.formatEpoch(epoch)));
+  private CompletableFuture<SiteMetadata> pollDocument(
+      Predicate<SiteMetadata> condition, Duration timeout) {
+    return context
+        .control()
+        .pollUntil(
+            context.metadata()::readDocument,
+            condition,
+            context.control().computeDeadline(timeout));
+  }
+
+  private void rememberState(SiteMetadata document) {
+    Candidacy candidacy = document.epochs().candidacy();
+    previousCandidacyEpoch = candidacy == null ? Epochs.NONE : candidacy.getEpoch();
+    previousPromise = document.epoch();
+  }
+
+  /** Returns whether the site has begun or advanced a promotion since {@link #rememberState}. */
+  private boolean hasNewCandidacy(SiteMetadata document) {
+    if (isCandidate(document)) {
+      return !document.epochs().hasCandidacy(previousCandidacyEpoch)
+          || (document.epoch() != previousPromise
+              && document.epoch() == previousCandidacyEpoch
+              && !options.force());
+    }
+    long sinceEpoch = document.epochs().sourceSinceEpoch();
+    return document.epochs().isSource()
+        && (sinceEpoch > previousPromise || sinceEpoch == previousCandidacyEpoch);
+  }
+
+  private static boolean isCandidate(SiteMetadata document) {
+    Candidacy candidacy = document.epochs().candidacy();
+    return candidacy != null && candidacy.kind() != Kind.RAISE;
+  }
+
+  private static boolean awaitsHandover(SiteMetadata document) {
+    Candidacy candidacy = document.epochs().candidacy();
+    return candidacy != null
+        && candidacy.kind() == Kind.HANDOVER
+        && candidacy.getEpoch() != document.epoch();
+  }
+
+  private static boolean needsOperator(SiteMetadata document) {
+    return document.waitCause() != null && document.waitCause().requiredCommand() != null;
   }
 }

@@ -4,6 +4,7 @@ import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 
 import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
@@ -141,11 +142,13 @@ public final class SiteCreation {
   private CompletableFuture<Report> createPartitions(List<Integer> partitions) {
     String site = context.getSiteName();
     long firstEpoch = Epochs.createSuccessor(Epochs.NONE, context.random());
+    long nowMillis = context.clock().getWallTimeMillis();
     return metadata
         .updateDocument(
             current ->
                 current.epoch() == Epochs.NONE && current.sourceSite().equals(site)
-                    ? current.raiseEpoch(firstEpoch, site)
+                    ? current.createDeployment(
+                        EpochRecord.create(firstEpoch, site, nowMillis, /* forced= */ false))
                     : current)
         .thenCompose(
             document ->

@@ -15,17 +15,22 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.cluster.sites.SiteQueries;
+import io.headwater.cluster.sites.SiteReport;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.state.ReplicationStatus.State;
-import io.headwater.replication.state.SiteDirective.RemoteSite;
+import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +93,8 @@ public final class SiteOperations {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteOperations.class);
 
+  private final SiteContext sites;
+  private final SiteQueries queries;
   private final ControlContext context;
   private final MetadataGroup group;
   private final MetadataClient metadata;
@@ -102,11 +109,8 @@ public final class SiteOperations {
   private final SwitchoverCoordinator switchover;
 
   public SiteOperations(
-      ControlContext context,
-      MetadataGroup group,
-      MetadataClient metadata,
-      StatusCollector collector,
-      CallClient calls,
+      SiteContext sites,
+      SiteQueries queries,
       RemoteKeyCounts keyCounts,
       KeyLookup keyLookup,
       MembershipOperations membership,
@@ -117,11 +121,13 @@ public final class SiteOperations {
     this.copyOperations = copyOperations;
     this.dataOperations = dataOperations;
     this.membership = membership;
-    this.context = context;
-    this.group = group;
-    this.metadata = metadata;
-    this.collector = collector;
-    this.calls = calls;
+    this.sites = sites;
+    this.queries = queries;
+    context = sites.control();
+    group = sites.group();
+    metadata = sites.metadata();
+    collector = sites.collector();
+    calls = sites.calls();
     this.keyCounts = keyCounts;
     this.keyLookup = keyLookup;
   }
@@ -199,17 +205,25 @@ public final class SiteOperations {
         () -> CompletableFuture.completedFuture(continueInBackground("rebuild", awaitRebuild())));
   }
 
-  /** Stops or resumes all sending to {@code sink}. */
+  /** Stops or resumes the stream to {@code sink}. That site still votes. */
   public CompletableFuture<SinkReport> setSinkPaused(String sink, boolean paused) {
     return context.runOperation(
-        () -> changeSink(sink, site -> new RemoteSite(sink, paused, site.resetId(), true)));
+        () ->
+            changeSink(
+                    sink,
+                    current ->
+                        current.updateSinkSettings(sink, settings -> settings.withPaused(paused)))
+                .thenApply(
+                    document -> new SinkReport(sink, document.getSinkSettings(sink).paused())));
   }
 
   /**
-   * Permits one overwrite of the data of {@code sink}, whatever its history.
+   * Overwrites the data of {@code sink}, whatever its history, and admits it whatever it has
+   * served.
    *
    * @param confirmed if false, the operation fails with both sides' key counts
-   * @param force whether the sink may hold more keys than this source
+   * @param force whether the sink may hold more keys than this source, and is admitted beside
+   *     another learner or a pending change of the members
    */
   public CompletableFuture<SinkResetReport> resetSink(
       String sink, boolean confirmed, boolean force) {
@@ -219,62 +233,61 @@ public final class SiteOperations {
                 .readDocument()
                 .thenCompose(
                     document ->
-                        resetSink(
-                            document, selectSinks(document, sink).getFirst(), confirmed, force)));
+                        planReset(selectSinks(document, sink).getFirst())
+                            .thenCompose(reset -> runReset(document, reset, confirmed, force))));
   }
 
-  private CompletableFuture<SinkResetReport> resetSink(
-      SiteMetadata document, String sink, boolean confirmed, boolean force) {
+  private CompletableFuture<SinkReset> planReset(String sink) {
+    CompletableFuture<Optional<SiteReport>> report = queries.requestReport(sink);
     return keyCounts
         .countKeys(sink)
+        .thenCombine(report, (sinkCount, _) -> sinkCount)
         .thenCombine(
             collector.getTakeoverStatuses(),
             (sinkCount, statuses) ->
-                new SinkResetPlan(
+                new SinkReset(
                     sink,
                     sinkCount.exact() ? sinkCount.value() : null,
-                    statuses.requireAll().stream().map(status -> status.replication()).toList()))
-        .thenCompose(
-            plan -> {
-              SinkResetReport report = plan.createReport(isPaused(document, sink));
-              report.requireConsent(confirmed, force);
+                    report.resultNow().orElse(null),
+                    statuses.requireAll().stream().map(TakeoverStatus::replication).toList()));
+  }
 
-              if (!force && plan.isSinkFollowing()) {
-                return startFullsync(sink).thenApply(_ -> report);
-              }
-              // The revision orders this site's resets; the random bits tell them from other
-              // sites'.
-              long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
-              return changeSink(
-                      sink,
-                      site ->
-                          new RemoteSite(
-                              sink, site.paused(), Math.max(site.resetId(), resetId), true))
-                  .thenApply(_ -> report);
-            });
+  private CompletableFuture<SinkResetReport> runReset(
+      SiteMetadata document, SinkReset reset, boolean confirmed, boolean force) {
+    String sink = reset.sink();
+    SinkResetReport report = reset.createReport(document.getSinkSettings(sink).paused());
+    // A learner that follows this source holds nothing else, however many keys it counts.
+    boolean learner = reset.isSinkFollowingAsLearner();
+    report.requireConsent(confirmed, force || learner);
+    if (!force && !learner && reset.isSinkFollowing()) {
+      return startFullsync(sink).thenApply(_ -> report);
+    }
+    // The revision orders this site's resets; the random bits tell them from other sites'.
+    long resetId = (document.revision() << 24) + context.random().nextLong(1, 1 << 24);
+    return changeSink(
+            sink,
+            current ->
+                learner
+                    ? reset.approveAdmission(current, force)
+                    : reset.orderReset(current, resetId, force))
+        .thenApply(_ -> report);
+  }
+
+  /** See {@link #runPromotion} and {@link PromotionOptions}. */
+  public CompletableFuture<PromotionReport> promoteSite(boolean dryRun, int aboveEpoch) {
+    return runPromotion(PromotionOptions.createPromotion(dryRun, aboveEpoch, /* force= */ false));
+  }
+
+  /** Like {@link #promoteSite}, with {@link PromotionOptions#force}. */
+  public CompletableFuture<PromotionReport> forcePromotion(boolean dryRun, int aboveEpoch) {
+    return runPromotion(PromotionOptions.createPromotion(dryRun, aboveEpoch, /* force= */ true));
   }
 
   /**
    * Makes this site the source, and completes once all partitions accept writes. On a site that has
-   * been promoted already, it only waits and reports. A reachable source is drained first; if that
-   * fails, so does the promotion.
-   *
-   * @param dryRun whether to change nothing and report the loss window as of now
-   * @param aboveEpoch 0, or an epoch number seen elsewhere that the new epoch must exceed
+   * been promoted already, it only waits and reports. A refusal changes nothing.
    */
-  public CompletableFuture<PromotionReport> promoteSite(boolean dryRun, int aboveEpoch) {
-    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ false));
-  }
-
-  /**
-   * Like {@link #promoteSite}, but does not drain the source, and replaces it even if a sink
-   * follows it. That also holds for every epoch whose number is at most {@code aboveEpoch}.
-   */
-  public CompletableFuture<PromotionReport> forcePromotion(boolean dryRun, int aboveEpoch) {
-    return runPromotion(new PromotionCoordinator.Options(dryRun, aboveEpoch, /* force= */ true));
-  }
-
-  private CompletableFuture<PromotionReport> runPromotion(PromotionCoordinator.Options options) {
+  public CompletableFuture<PromotionReport> runPromotion(PromotionOptions options) {
     int aboveEpoch = options.aboveEpoch();
     return context.runOperation(
         () -> {
@@ -283,9 +296,17 @@ public final class SiteOperations {
                 INVALID_REQUEST,
                 "above_epoch=%d; expected 0 to %d".formatted(aboveEpoch, MAX_EPOCH_NUMBER));
           }
-          return new PromotionCoordinator(context, metadata, collector, calls, options)
-              .promoteSite();
+          return new PromotionCoordinator(sites, queries, options).promoteSite();
         });
+  }
+
+  /** See {@link PromotionCoordinator#resumeSource}. */
+  public CompletableFuture<?> resumeSource() {
+    return context.runOperation(
+        () ->
+            new PromotionCoordinator(sites, queries, PromotionOptions.DEFAULT)
+                .resumeSource()
+                .thenApply(_ -> true));
   }
 
   /**
@@ -300,7 +321,7 @@ public final class SiteOperations {
                 .thenCompose(
                     document ->
                         switchover.switchSource(
-                            document, selectSinks(document, target).getFirst(), drainTimeout)));
+                            selectSinks(document, target).getFirst(), drainTimeout)));
   }
 
   /**
@@ -332,7 +353,7 @@ public final class SiteOperations {
 
   private List<String> selectSinks(SiteMetadata document, @Nullable String sink) {
     document.requireSource(context.getSiteName());
-    List<String> names = group.getDirective().remoteSites().stream().map(RemoteSite::name).toList();
+    List<String> names = document.listRemoteSites();
     if (names.isEmpty()) {
       throw new OperationException(REFUSED, context.getSiteName() + " has no sinks");
     }
@@ -413,23 +434,13 @@ public final class SiteOperations {
             });
   }
 
-  private CompletableFuture<SinkReport> changeSink(
-      String sink, Function<RemoteSite, RemoteSite> change) {
-    return metadata
-        .updateDocument(
-            current -> {
-              List<String> selected = selectSinks(current, sink);
-              return current.withRemoteSites(
-                  current.remoteSites().stream()
-                      .map(site -> selected.contains(site.name()) ? change.apply(site) : site)
-                      .toList());
-            })
-        .thenApply(document -> new SinkReport(sink, isPaused(document, sink)));
-  }
-
-  private static boolean isPaused(SiteMetadata document, String sink) {
-    return document.remoteSites().stream()
-        .anyMatch(site -> site.name().equals(sink) && site.paused());
+  private CompletableFuture<SiteMetadata> changeSink(
+      String sink, UnaryOperator<SiteMetadata> change) {
+    return metadata.updateDocument(
+        current -> {
+          var _ = selectSinks(current, sink);
+          return change.apply(current);
+        });
   }
 
   private static StartReport continueInBackground(String name, CompletableFuture<?> operation) {

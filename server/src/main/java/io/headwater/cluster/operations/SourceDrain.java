@@ -2,8 +2,8 @@ package io.headwater.cluster.operations;
 
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
-import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.DrainMessages.Exchange;
 import io.headwater.cluster.operations.DrainMessages.Reply;
@@ -11,21 +11,17 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkFailure;
-import io.headwater.record.Epochs;
-import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One promotion's attempt to make its source switch over. The source counts as reachable while it
+ * One promotion's attempt to have its source drained. The source counts as reachable while it
  * replies, while any partition receives its stream, while its data waits for the link, or while it
  * refuses handshakes. Silence counts only while this node runs and all partitions answer it.
  */
@@ -48,10 +44,8 @@ final class SourceDrain {
   private final StatusCollector collector;
   private final CallClient calls;
 
-  /** When each process of the source loses its lease, unless it has ended the request itself. */
-  private final Map<Long, Long> leaseExpiryNanosByIssuerId = new HashMap<>();
+  private final DrainMessages.Request request;
 
-  private DrainMessages.Request request;
   private long lastPollNanos;
   private long silenceNanos;
   private boolean observationInterrupted;
@@ -59,67 +53,24 @@ final class SourceDrain {
   private boolean answered;
   private @Nullable String handshakeRefusal;
 
-  /** {@code document} names the source and its epoch. */
   SourceDrain(
-      ControlContext context, StatusCollector collector, CallClient calls, SiteMetadata document) {
+      ControlContext context, StatusCollector collector, CallClient calls, EpochRecord epoch) {
     this.context = context;
     this.collector = collector;
     this.calls = calls;
     this.request =
-        new DrainMessages.Request(
-            context.random().nextLong(), document.sourceSite(), document.epoch());
+        new DrainMessages.Request(context.random().nextLong(), epoch.sourceSite(), epoch.epoch());
     this.lastPollNanos = context.clock().getNanoTime();
   }
 
-  /** Returns a reply that has a result. Fails if the source is reachable but does not hand over. */
+  /** Returns a reply that has a result. Fails if the source is reachable but is not drained. */
   CompletableFuture<Reply> drainSource() {
     return context
         .pollUntil(
             this::pollSource,
             reply -> !reply.equals(Reply.IN_PROGRESS),
             context.computeDeadline(TOTAL_TIMEOUT))
-        .thenCompose(
-            reply ->
-                reply.result() == null
-                    ? awaitLeaseExpiry(reply)
-                    : CompletableFuture.completedFuture(reply))
         .thenApply(this::requireResult);
-  }
-
-  /**
-   * Returns the source's epoch, including the raises that partitions have seen during the drain.
-   */
-  long getSourceEpoch() {
-    return request.epoch();
-  }
-
-  /**
-   * Sends no further request, and returns {@code refusal} unless the source hands over. Any of its
-   * nodes that has received a request can do so until that request's lease expires.
-   */
-  private CompletableFuture<Reply> awaitLeaseExpiry(Reply refusal) {
-    long remainingNanos =
-        leaseExpiryNanosByIssuerId.values().stream()
-            .mapToLong(expiryNanos -> expiryNanos - context.clock().getNanoTime())
-            .reduce(0, Math::max);
-    return context
-        .pollUntil(
-            () -> collector.sampleTakeoverStatuses().thenApply(this::findHandover),
-            reply -> !reply.equals(Reply.IN_PROGRESS),
-            context.clock().getNanoTime() + remainingNanos)
-        .thenApply(reply -> reply.result() == null ? refusal : reply);
-  }
-
-  /** The source's partitions announce the new epoch too. */
-  private Reply findHandover(Collection<TakeoverStatus> statuses) {
-    for (TakeoverStatus status : statuses) {
-      ReplicationStatus partition = status.replication();
-      if (partition.epoch() > request.epoch()
-          && partition.sourceSite().equals(context.getSiteName())) {
-        return new Reply(DrainResult.DRAINED, partition.epoch(), null);
-      }
-    }
-    return Reply.IN_PROGRESS;
   }
 
   private CompletableFuture<Reply> pollSource() {
@@ -127,7 +78,8 @@ final class SourceDrain {
         .callLeaders(DrainMessages.SEND_REQUEST, request, List.of(0), TOTAL_TIMEOUT)
         .thenCombine(
             collector.sampleTakeoverStatuses(),
-            (exchange, statuses) -> evaluatePoll(exchange.requireAll().getFirst(), statuses))
+            (exchange, statuses) ->
+                evaluatePoll(exchange.requireAll().getFirst(), statuses.values().values()))
         .thenCompose(
             reply ->
                 reply.result() == DrainResult.UNREACHABLE
@@ -178,10 +130,7 @@ final class SourceDrain {
   }
 
   private Reply evaluatePoll(Exchange exchange, Collection<TakeoverStatus> statuses) {
-    Reply handover = findHandover(statuses);
-    if (handover.result() != null) {
-      return handover;
-    }
+
     long intervalNanos = context.clock().getNanoTime() - lastPollNanos;
     lastPollNanos += intervalNanos;
     silenceNanos += Math.min(intervalNanos, MAX_SILENCE_PER_POLL.toNanos());
@@ -190,22 +139,7 @@ final class SourceDrain {
       observationInterrupted = true;
       silenceNanos = 0;
     }
-    for (TakeoverStatus status : statuses) {
-      ReplicationStatus partition = status.replication();
-      if (partition.epoch() > request.epoch()
-          && Epochs.hasSameIdentifier(partition.epoch(), request.epoch())) {
-        request =
-            new DrainMessages.Request(
-                context.random().nextLong(), request.sourceSite(), partition.epoch());
-      }
-    }
     Reply reply = exchange.reply();
-    if (Reply.IN_PROGRESS.equals(reply)) {
-      leaseExpiryNanosByIssuerId.put(
-          exchange.issuerId(), context.computeDeadline(DrainMessages.LEASE_DURATION));
-    } else if (reply != null) {
-      leaseExpiryNanosByIssuerId.remove(exchange.issuerId());
-    }
     if (reply != null
         || statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::live))) {
       answered |= reply != null;
@@ -243,6 +177,6 @@ final class SourceDrain {
                     reply.failure(),
                     Objects.requireNonNullElse(
                         handshakeRefusal,
-                        "it did not hand over within %d s".formatted(TOTAL_TIMEOUT.toSeconds())))));
+                        "it did not finish within %d s".formatted(TOTAL_TIMEOUT.toSeconds())))));
   }
 }

@@ -4,8 +4,10 @@ import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
 import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.RemovedSite;
@@ -15,10 +17,12 @@ import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.status.StatusAggregator;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.record.Epochs;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.TakeoverStatus;
@@ -26,16 +30,16 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the source role to a sink without losing a write, for {@code switchover} at this site or
- * {@code promote} at that sink.
+ * The source's part in a change of source that loses no write, for {@code switchover} at this site
+ * or {@code promote} at a sink.
  *
  * <ol>
  *   <li>Commit a {@link Drain}, which makes partitions refuse writes.
@@ -43,11 +47,19 @@ import org.jspecify.annotations.Nullable;
  *       election and accept a write after the next step.
  *   <li>Wait until every confirmed leader has no write in progress and none pending for the target,
  *       and the target has confirmed a packet that was sent after step 2.
- *   <li>Commit the new epoch, provided that the same drain is still in force. It counts as followed
- *       only once the target has accepted it.
+ *   <li>The target stores a candidacy. This site promises its epoch only while the same drain is in
+ *       force, and otherwise accepts writes again.
  * </ol>
  */
 public final class SwitchoverCoordinator {
+  /** Asks the site with {@code incarnation} to store {@code candidacy}. */
+  record Handover(Candidacy candidacy, long incarnation) {}
+
+  private record DrainedEpoch(long epoch, Drain drain) {}
+
+  /** The result is empty, or says why the site is no candidate. */
+  private static final Procedure<Handover, String> START_CANDIDACY =
+      new Procedure<>("start_candidacy", Handover.class, String.class);
 
   /** How long to wait for the target to stream, while writes continue. Covers a leader change. */
   private static final Duration STREAMING_TIMEOUT = Duration.ofSeconds(3);
@@ -55,23 +67,27 @@ public final class SwitchoverCoordinator {
   /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
   private static final Duration PROMOTION_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  private record CommittedSwitchover(long epoch, List<RemovedSite> removedSites) {}
+  /** How long a finished drain waits for the target's request for a promise. */
+  private static final Duration PROMISE_TIMEOUT = Duration.ofSeconds(3);
 
+  private final SiteContext sites;
+  private final SiteQueries queries;
   private final ControlContext context;
   private final MetadataClient metadata;
   private final StatusCollector collector;
   private final CallClient calls;
+
   private final Set<Long> runningDrainIds = new HashSet<>();
 
-  public SwitchoverCoordinator(
-      ControlContext context,
-      MetadataClient metadata,
-      StatusCollector collector,
-      CallClient calls) {
-    this.context = context;
-    this.metadata = metadata;
-    this.collector = collector;
-    this.calls = calls;
+  /** Also answers other sites. */
+  public SwitchoverCoordinator(SiteContext sites, SiteQueries queries) {
+    this.sites = sites;
+    this.queries = queries;
+    context = sites.control();
+    metadata = sites.metadata();
+    collector = sites.collector();
+    calls = sites.calls();
+    sites.remoteCalls().registerProcedure(START_CANDIDACY, this::startCandidacy);
   }
 
   /** Ends a drain of this node whose command no longer runs, as after a restart. */
@@ -84,27 +100,9 @@ public final class SwitchoverCoordinator {
         : current;
   }
 
-  /**
-   * {@code document} is current, names this site as the source, and has the site {@code target}.
-   */
-  CompletableFuture<SwitchoverReport> switchSource(
-      SiteMetadata document, String target, Duration drainTimeout) {
+  /** This site is the source, and has the sink {@code target}. */
+  CompletableFuture<SwitchoverReport> switchSource(String target, Duration drainTimeout) {
     long startNanos = context.clock().getNanoTime();
-    return drainForSwitchover(document.epoch(), target, drainTimeout)
-        .thenCompose(
-            result -> awaitNewSource(result.epoch(), target, drainTimeout).thenApply(_ -> result))
-        .thenApply(
-            result ->
-                new SwitchoverReport(
-                    Epochs.getNumber(result.epoch()),
-                    target,
-                    context.getElapsedMillis(startNanos) / 1000.0,
-                    result.removedSites()));
-  }
-
-  /** Commits an epoch of {@code target}. A raise of {@code epoch} restarts the drain. */
-  private CompletableFuture<CommittedSwitchover> drainForSwitchover(
-      long epoch, String target, Duration drainTimeout) {
     return awaitStreaming(target, Long.MAX_VALUE)
         .thenCompose(
             statuses -> {
@@ -115,73 +113,162 @@ public final class SwitchoverCoordinator {
                           .map(status -> status.replication().promotion())
                           .filter(Objects::nonNull)
                           .toList());
-              return drainAndCommit(epoch, target, drainTimeout, () -> true)
-                  .thenApply(newEpoch -> new CommittedSwitchover(newEpoch, removedSites));
-            })
-        .exceptionallyCompose(
-            failure ->
-                recoverFromRaise(
-                    epoch,
-                    failure,
-                    raisedEpoch -> drainForSwitchover(raisedEpoch, target, drainTimeout)));
+              return runSwitchover(target, drainTimeout)
+                  .thenApply(
+                      epoch ->
+                          new SwitchoverReport(
+                              Epochs.getNumber(epoch),
+                              target,
+                              context.getElapsedMillis(startNanos) / 1000.0,
+                              removedSites));
+            });
   }
 
-  /**
-   * Fails with {@code failure}, unless this site has raised {@code epoch} and is still the source,
-   * as after a {@code sink reset} or the rejection of a rival. {@code recovery} then gets the new
-   * epoch.
-   */
-  private <T> CompletableFuture<T> recoverFromRaise(
-      long epoch, Throwable failure, LongFunction<CompletableFuture<T>> recovery) {
-    return metadata
-        .readDocument()
-        .thenApply(document -> isOwnEpoch(document, epoch) ? document.epoch() : epoch)
-        .exceptionally(_ -> epoch)
+  /** Returns the epoch of {@code target}. */
+  private CompletableFuture<Long> runSwitchover(String target, Duration drainTimeout) {
+    var planner = new PromotionPlanner(sites, queries, target, PromotionOptions.DEFAULT);
+    return planner
+        .planCandidacy(Candidacy.Kind.HANDOVER, null, /* checksSource= */ false)
+        .thenApply(PromotionPlanner.Plan::requireAccepted)
         .thenCompose(
-            currentEpoch ->
-                currentEpoch > epoch
-                    ? recovery.apply(currentEpoch)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  /** Returns whether this site is the source in {@code epoch} or in a raise of it. */
-  private boolean isOwnEpoch(SiteMetadata document, long epoch) {
-    return document.sourceSite().equals(context.getSiteName())
-        && document.epoch() >= epoch
-        && Epochs.hasSameIdentifier(document.epoch(), epoch);
+            plan ->
+                drainSource(target, drainTimeout, () -> true)
+                    .thenCompose(drained -> handOverEpoch(planner, plan, drained)))
+        .thenCompose(epoch -> awaitNewSource(epoch, target, drainTimeout).thenApply(_ -> epoch));
   }
 
   /**
    * Serves the promotion of {@code target}, which follows this site in {@code epoch}. The drain
-   * starts and commits only while {@code isRequested} holds.
+   * starts and ends successfully only while {@code isRequested} holds.
    */
-  CompletableFuture<Reply> handOverEpoch(long epoch, String target, BooleanSupplier isRequested) {
+  CompletableFuture<Reply> drainForPromotion(
+      long epoch, String target, BooleanSupplier isRequested) {
+    long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
     return metadata
         .readDocument()
         .thenCompose(
             document -> {
-              if (isOwnEpoch(document, epoch)) {
-                // A request from before a raise may outlive its command. One that still runs sends
-                // another.
-                return document.epoch() > epoch
-                    ? CompletableFuture.completedFuture(Reply.IN_PROGRESS)
-                    : drainForPromotion(epoch, target, isRequested)
-                        .exceptionallyCompose(
-                            failure ->
-                                recoverFromRaise(
-                                    epoch,
-                                    failure,
-                                    _ -> CompletableFuture.completedFuture(Reply.IN_PROGRESS)))
-                        .exceptionallyCompose(failure -> awaitOtherDrain(target, failure));
+              if (!isSourceOf(document, epoch)) {
+                return CompletableFuture.completedFuture(
+                    Reply.createUndrained(DrainResult.NOT_SOURCE));
               }
-              EpochClaim claim = document.getClaim();
-              return CompletableFuture.completedFuture(
-                  claim.isHandover()
-                          && claim.sourceSite().equals(target)
-                          && Epochs.hasSameIdentifier(claim.baseEpoch(), epoch)
-                      ? new Reply(DrainResult.DRAINED, document.epoch(), null)
-                      : Reply.createUndrained(DrainResult.NOT_SOURCE));
+              return awaitStreaming(target, maxLagMillis)
+                  .thenCompose(
+                      statuses -> {
+                        if (hasLostData(statuses)) {
+                          return CompletableFuture.completedFuture(
+                              Reply.createUndrained(DrainResult.SOURCE_LOST_DATA));
+                        }
+                        requireStreaming(statuses, target, maxLagMillis);
+                        return drainSource(target, PROMOTION_DRAIN_TIMEOUT, isRequested)
+                            .thenApply(this::awaitPromiseInBackground);
+                      });
+            })
+        .exceptionallyCompose(
+            failure ->
+                metadata
+                    .readDocument()
+                    .thenCompose(
+                        document ->
+                            document.sourceSite().equals(target)
+                                ? CompletableFuture.completedFuture(
+                                    Reply.createUndrained(DrainResult.NOT_SOURCE))
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  private static boolean isSourceOf(SiteMetadata document, long epoch) {
+    return document.epochs().isSource()
+        && epoch >= document.epochs().sourceSinceEpoch()
+        && (document.epochs().findRecord(epoch) != null || document.epochs().hasCandidacy(epoch));
+  }
+
+  private Reply awaitPromiseInBackground(DrainedEpoch drained) {
+    var _ = awaitPromise(drained.drain());
+    return new Reply(DrainResult.DRAINED, drained.epoch(), drained.drain().drainId(), null);
+  }
+
+  /** Returns the epoch of the target, which this site has promised. */
+  private CompletableFuture<Long> handOverEpoch(
+      PromotionPlanner planner, PromotionPlanner.Plan plan, DrainedEpoch drained) {
+    String target = drained.drain().target();
+    Candidacy candidacy =
+        planner.createHandover(
+            plan.candidacy(), context.getSiteName(), drained.drain().drainId(), drained.epoch());
+    CompletableFuture<Optional<String>> refusal =
+        sites
+            .remoteCalls()
+            .callSite(
+                target,
+                START_CANDIDACY,
+                new Handover(candidacy, plan.quorum().getIncarnation()),
+                PROMISE_TIMEOUT);
+    return awaitPromise(drained.drain())
+        .thenApply(
+            document -> {
+              if (document.sourceSite().equals(target)) {
+                return document.epoch();
+              }
+              requireEpoch(drained.epoch(), document.epoch(), document.sourceSite());
+              throw new OperationException(
+                  UNAVAILABLE,
+                  "%s has not taken over: %s; the switchover was cancelled"
+                      .formatted(
+                          target,
+                          refusal
+                              .getNow(Optional.empty())
+                              .filter(cause -> !cause.isEmpty())
+                              .orElse("it has not asked for the promise in time")));
             });
+  }
+
+  /** At the target of a switchover, stores its candidacy. */
+  private CompletableFuture<String> startCandidacy(Handover handover) {
+    Candidacy received = handover.candidacy();
+    long epoch = received.getEpoch();
+    var candidacy =
+        new Candidacy(
+            EpochRecord.create(
+                epoch, context.getSiteName(), context.clock().getWallTimeMillis(), false),
+            Candidacy.Kind.HANDOVER,
+            received.baseEpoch(),
+            received.drainId(),
+            received.expectedSites(),
+            false);
+    return metadata
+        .updateDocument(
+            current -> {
+              if (current.epochs().hasCandidacy(epoch) || current.epoch() == epoch) {
+                return current;
+              }
+              if (current.siteId() != handover.incarnation()
+                  || current.epoch() != candidacy.baseEpoch()
+                  || current.epochs().candidacy() != null) {
+                throw new OperationException(REFUSED, "its state has changed since the probe");
+              }
+              return PromotionPlanner.storeCandidacy(
+                  current, candidacy, current.membership(), current.epochs().rootEpoch());
+            })
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? ""
+                    : String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
+  }
+
+  /** Returns a document without {@code drain}. The site promises nothing for that drain later. */
+  private CompletableFuture<SiteMetadata> awaitPromise(Drain drain) {
+    return context
+        .pollUntil(
+            () -> CompletableFuture.completedFuture(sites.group().getDocument()),
+            document -> !document.hasDrain(drain.drainId()),
+            context.computeDeadline(PROMISE_TIMEOUT))
+        .thenCompose(_ -> endDrain(drain));
+  }
+
+  private CompletableFuture<SiteMetadata> endDrain(Drain drain) {
+    return metadata
+        .updateDocument(current -> current.endDrain(drain.drainId()))
+        .whenComplete((_, _) -> runningDrainIds.remove(drain.drainId()));
   }
 
   /** Throws if the site has left {@code drainedEpoch} for {@code epoch} of {@code sourceSite}. */
@@ -192,37 +279,6 @@ public final class SwitchoverCoordinator {
           "the switchover was cancelled because the epoch changed from %s to %s, whose source is %s"
               .formatted(Epochs.formatEpoch(drainedEpoch), Epochs.formatEpoch(epoch), sourceSite));
     }
-  }
-
-  /** After a leader change in partition 0, two nodes serve the same request, and one fails. */
-  private CompletableFuture<Reply> awaitOtherDrain(String target, Throwable failure) {
-    return context
-        .pollUntil(
-            metadata::readDocument,
-            document -> document.drain() == null,
-            context.computeDeadline(PROMOTION_DRAIN_TIMEOUT))
-        .thenCompose(
-            document ->
-                document.sourceSite().equals(target)
-                    ? CompletableFuture.completedFuture(
-                        new Reply(DrainResult.DRAINED, document.epoch(), null))
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<Reply> drainForPromotion(
-      long epoch, String target, BooleanSupplier isRequested) {
-    long maxLagMillis = PROMOTION_DRAIN_TIMEOUT.toMillis();
-    return awaitStreaming(target, maxLagMillis)
-        .thenCompose(
-            statuses -> {
-              if (hasLostData(statuses)) {
-                return CompletableFuture.completedFuture(
-                    Reply.createUndrained(DrainResult.SOURCE_LOST_DATA));
-              }
-              requireStreaming(statuses, target, maxLagMillis);
-              return drainAndCommit(epoch, target, PROMOTION_DRAIN_TIMEOUT, isRequested)
-                  .thenApply(newEpoch -> new Reply(DrainResult.DRAINED, newEpoch, null));
-            });
   }
 
   /** Returns the partitions' statuses once they decide whether to drain, or after a timeout. */
@@ -265,41 +321,48 @@ public final class SwitchoverCoordinator {
     return null;
   }
 
-  /** Returns the committed epoch of {@code target}. */
-  private CompletableFuture<Long> drainAndCommit(
-      long epoch, String target, Duration timeout, BooleanSupplier isRequested) {
-    var drain =
+  /**
+   * Completes once {@code target} has every write. The caller must then end the drain. A drain
+   * toward the same target is shared, since two nodes serve a request after a leader change.
+   */
+  private CompletableFuture<DrainedEpoch> drainSource(
+      String target, Duration timeout, BooleanSupplier isRequested) {
+    var own =
         new Drain(
-            context.random().nextLong(), target, context.getLocalNodeId(), timeout.toMillis());
-    long newEpoch = Epochs.createSuccessor(epoch, context.random());
-    EpochClaim handover = EpochClaim.createHandover(newEpoch, target, epoch);
-    long deadlineNanos = context.computeDeadline(timeout);
-    runningDrainIds.add(drain.drainId());
-    return metadata
-        .updateDocument(current -> startDrain(current, epoch, drain, isRequested))
-        .thenCompose(draining -> recordDrain(draining, drain))
+            context.random().nextLong(),
+            target,
+            context.getLocalNodeId(),
+            timeout.plus(PROMISE_TIMEOUT).toMillis());
+    runningDrainIds.add(own.drainId());
+    return context
+        .pollUntil(
+            metadata::readDocument,
+            document -> document.epochs().candidacy() == null,
+            context.computeDeadline(STREAMING_TIMEOUT))
+        .thenCompose(_ -> metadata.updateDocument(current -> startDrain(current, own, isRequested)))
         .thenCompose(
-            _ ->
-                awaitPartitions(
-                    status -> isDrained(status, epoch, drain.target()),
-                    deadlineNanos,
-                    "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
-                        .formatted(drain.target(), drain.timeoutMillis())))
-        .thenCompose(
-            _ ->
-                metadata.updateDocument(
-                    current -> commitEpoch(current, handover, drain, isRequested)))
+            draining -> {
+              Drain drain = Objects.requireNonNull(draining.drain());
+              if (!drain.equals(own)) {
+                runningDrainIds.remove(own.drainId());
+              }
+              long deadlineNanos = context.computeDeadline(timeout);
+              return recordDrain(draining, timeout)
+                  .thenCompose(
+                      _ ->
+                          awaitPartitions(
+                              status -> isDrained(status, draining.epoch(), target),
+                              deadlineNanos,
+                              "had no confirmation of all their writes from %s after %d ms; the switchover was cancelled"
+                                  .formatted(target, timeout.toMillis())))
+                  .thenApply(
+                      _ -> {
+                        requireRequested(drain, isRequested);
+                        return new DrainedEpoch(draining.epoch(), drain);
+                      });
+            })
         .exceptionallyCompose(
-            failure ->
-                metadata
-                    .updateDocument(current -> current.endDrain(drain.drainId()))
-                    .thenCompose(
-                        current ->
-                            current.epoch() == newEpoch
-                                ? CompletableFuture.completedFuture(current)
-                                : CompletableFuture.failedFuture(failure)))
-        .whenComplete((_, _) -> runningDrainIds.remove(drain.drainId()))
-        .thenApply(_ -> newEpoch);
+            failure -> endDrain(own).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
   private static void requireRequested(Drain drain, BooleanSupplier isRequested) {
@@ -311,28 +374,17 @@ public final class SwitchoverCoordinator {
     }
   }
 
-  private static SiteMetadata startDrain(
-      SiteMetadata current, long epoch, Drain drain, BooleanSupplier isRequested) {
-    requireEpoch(epoch, current.epoch(), current.sourceSite());
-    if (current.drain() != null && !current.hasDrain(drain.drainId())) {
+  private SiteMetadata startDrain(SiteMetadata current, Drain drain, BooleanSupplier isRequested) {
+    current.requireSource(context.getSiteName());
+    Drain running = current.drain();
+    if (running != null && running.target().equals(drain.target())) {
+      return current;
+    }
+    if (running != null || current.epochs().candidacy() != null || !current.epochs().isSource()) {
       throw new OperationException(REFUSED, "another switchover or a promotion is in progress");
     }
     requireRequested(drain, isRequested);
     return current.withDrain(drain);
-  }
-
-  private static SiteMetadata commitEpoch(
-      SiteMetadata current, EpochClaim handover, Drain drain, BooleanSupplier isRequested) {
-    if (current.epoch() == handover.epoch()) {
-      return current;
-    }
-    requireEpoch(handover.baseEpoch(), current.epoch(), current.sourceSite());
-    if (!current.hasDrain(drain.drainId())) {
-      throw new OperationException(
-          UNAVAILABLE, "the drain ended before the epoch changed; the switchover was cancelled");
-    }
-    requireRequested(drain, isRequested);
-    return current.claimEpoch(handover);
   }
 
   private static boolean isDrained(TakeoverStatus partition, long epoch, String target) {
@@ -347,13 +399,13 @@ public final class SwitchoverCoordinator {
         && sink.progress().state() == State.STREAMING;
   }
 
-  private CompletableFuture<List<Boolean>> recordDrain(SiteMetadata draining, Drain drain) {
+  private CompletableFuture<List<Boolean>> recordDrain(SiteMetadata draining, Duration timeout) {
     return calls
         .callLeaders(
             Procedures.RECORD_DRAIN,
             draining.revision(),
             draining.placement().getPartitions(),
-            Duration.ofMillis(drain.timeoutMillis()))
+            timeout)
         .thenApply(CallResults::requireAll);
   }
 

@@ -15,11 +15,12 @@ import java.util.function.Function;
 
 /**
  * Queries another site. The leaders of partition 0 exchange the messages, and repeat a request, so
- * a procedure must change nothing. After its header, a request holds its identifier, the
- * procedure's name and its argument in JSON. A reply holds that identifier and the result in JSON.
+ * a procedure must be safe to run late or twice. After its header, a request holds its identifier,
+ * the procedure's name and its argument in JSON. A reply holds that identifier and the result in
+ * JSON.
  */
 public final class RemoteCalls {
-  private record Call(String site, String procedure, byte[] argument) {}
+  private record Call(String site, String procedure, byte[] argument, long timeoutMillis) {}
 
   private static final Procedure<Call, byte[]> CALL_SITE =
       new Procedure<>("call_site", Call.class, byte[].class);
@@ -46,7 +47,8 @@ public final class RemoteCalls {
           long requestId = context.random().nextLong();
           var reply = new CompletableFuture<byte[]>();
           requests.put(requestId, reply);
-          sendRequest(call, requestId, context.computeDeadline(TIMEOUT));
+          sendRequest(
+              call, requestId, context.computeDeadline(Duration.ofMillis(call.timeoutMillis())));
           return reply;
         });
   }
@@ -59,12 +61,21 @@ public final class RemoteCalls {
         argument -> handler.apply(Json.decodeValue(argument, procedure.argumentType())));
   }
 
-  /** The result is empty if {@code site} does not answer. */
+  /** The result is empty if {@code site} does not answer within 3 s. */
   public <A, R> CompletableFuture<Optional<R>> callSite(
       String site, Procedure<A, R> procedure, A argument) {
-    var call = new Call(site, procedure.name(), Json.encodeValue(argument));
+    return callSite(site, procedure, argument, TIMEOUT);
+  }
+
+  /**
+   * The result is empty if the link is down, or {@code site} does not answer within {@code
+   * timeout}.
+   */
+  public <A, R> CompletableFuture<Optional<R>> callSite(
+      String site, Procedure<A, R> procedure, A argument, Duration timeout) {
+    var call = new Call(site, procedure.name(), Json.encodeValue(argument), timeout.toMillis());
     return calls
-        .callLeaders(CALL_SITE, call, List.of(0), TIMEOUT.multipliedBy(2))
+        .callLeaders(CALL_SITE, call, List.of(0), timeout.plus(TIMEOUT))
         .thenApply(
             results ->
                 Optional.ofNullable(results.values().get(0))

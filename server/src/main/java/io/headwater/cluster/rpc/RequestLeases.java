@@ -23,11 +23,6 @@ public final class RequestLeases {
     clockOffsetNanos = context.random().nextLong();
   }
 
-  /** Returns a number that differs between processes. */
-  public long getIssuerId() {
-    return clockOffsetNanos;
-  }
-
   public long issueToken() {
     return context.clock().getNanoTime() + clockOffsetNanos;
   }

@@ -15,7 +15,7 @@ public enum SiteMessageType {
   DRAIN_REQUEST,
   DRAIN_REPLY;
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   public static SiteMessageType readHeader(ByteReader reader) {
     reader.readFormatVersion("site message", FORMAT_VERSION);

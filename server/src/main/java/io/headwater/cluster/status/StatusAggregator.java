@@ -2,6 +2,7 @@ package io.headwater.cluster.status;
 
 import io.headwater.cluster.model.Outage;
 import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
@@ -48,6 +49,7 @@ public final class StatusAggregator {
 
   private final String siteName;
   private final String nodeName;
+  private final SiteMetadata document;
   private final SiteDirective directive;
   private final int partitionCount;
   private final SortedMap<Integer, Sample> samples;
@@ -63,15 +65,15 @@ public final class StatusAggregator {
 
   StatusAggregator(
       String siteName,
-      SiteDirective directive,
-      int partitionCount,
+      SiteMetadata document,
       Answers answers,
       LagForecaster forecaster,
       CatchUpTracker catchUps,
       long nowMillis) {
     this.siteName = siteName;
-    this.directive = directive;
-    this.partitionCount = partitionCount;
+    this.document = document;
+    this.directive = document.toDirective();
+    this.partitionCount = document.placement().replicas().size();
     this.nodeName = answers.nodeName();
     this.samples = answers.samples();
     this.nodes = answers.nodes();
@@ -94,7 +96,7 @@ public final class StatusAggregator {
         .orElse(null);
   }
 
-  SiteStatus buildStatus(@Nullable PromotionReport storedPromotion) {
+  SiteStatus buildStatus() {
     String source = directive.sourceSite();
     for (Sample sample : samples.values()) {
       if (sample.status().epoch() == epoch && epoch > directive.epoch()) {
@@ -138,12 +140,15 @@ public final class StatusAggregator {
                 samples.values().stream().map(sample -> sample.status().unresolvedWrites()),
                 sinks.stream().map(SiteStatus.Sink::unresolvedWrites))),
         partitionCount,
+        document.clusterVersion(),
+        document.voterState().voter(),
+        document.findWaitCause(),
         unavailable,
         List.copyOf(loadingCauses.keySet()),
         listOutages(loadingCauses, unavailable),
         nodes,
         // A document that lags the partitions may have missed a later promotion.
-        promotion == null && epoch == directive.epoch() ? storedPromotion : promotion);
+        promotion == null && epoch == directive.epoch() ? document.promotion() : promotion);
   }
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
@@ -176,10 +181,8 @@ public final class StatusAggregator {
             promotions.put(partition, promotion);
           }
         });
-    return promotions.size() == partitionCount
-        ? PromotionReport.combinePartitions(
-                epoch, false, !Epochs.hasMajorityLevel(epoch), promotions)
-            .withoutDetail()
+    return promotions.size() == partitionCount && epoch == document.epoch()
+        ? PromotionReport.combinePartitions(document.epochs(), promotions).withoutDetail()
         : null;
   }
 
@@ -204,6 +207,8 @@ public final class StatusAggregator {
         reports.stream().mapToLong(ReplicationStatus.Sink::fullsyncCount).min().orElse(0);
     return new SiteStatus.Sink(
         site.name(),
+        site.member(),
+        document.getSinkSettings(site.name()).waitCause(),
         progress,
         sumPendingWrites(site.name()),
         reports.stream().mapToLong(ReplicationStatus.Sink::queueBytes).sum(),

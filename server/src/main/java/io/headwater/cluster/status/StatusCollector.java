@@ -17,7 +17,6 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -119,9 +118,8 @@ public final class StatusCollector {
   }
 
   /** Like {@link #getTakeoverStatuses}, but omits partitions instead of waiting for an election. */
-  public CompletableFuture<Collection<TakeoverStatus>> sampleTakeoverStatuses() {
-    return callPartitions(GET_TAKEOVER_STATUS, STATUS_TIMEOUT)
-        .thenApply(results -> results.values().values());
+  public CompletableFuture<CallResults<TakeoverStatus>> sampleTakeoverStatuses() {
+    return callPartitions(GET_TAKEOVER_STATUS, STATUS_TIMEOUT);
   }
 
   private <R> CompletableFuture<CallResults<R>> callPartitions(
@@ -179,14 +177,13 @@ public final class StatusCollector {
     lastStatus =
         new StatusAggregator(
                 context.getSiteName(),
-                metadata.getDirective(),
-                document.placement().replicas().size(),
+                document,
                 new StatusAggregator.Answers(
                     context.config().node().name(), requestNanos, samples, nodes, received),
                 forecaster,
                 catchUps,
                 context.clock().getWallTimeMillis())
-            .buildStatus(document.promotion());
+            .buildStatus();
     return lastStatus;
   }
 }

@@ -1,10 +1,8 @@
 package io.headwater.replication.state;
 
 import io.headwater.link.SiteLink;
-import io.headwater.replication.protocol.EpochClaim;
 import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.PeerClocks;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -13,15 +11,12 @@ import java.util.function.Supplier;
  *
  * @param config its shares change with the placement
  * @param links returns the link to a remote site of {@code directive}
- * @param claimListener learns, on any thread and repeatedly, of a higher epoch that no site follows
- *     and of the first sink that follows this site
  */
 public record ReplicationContext(
     Supplier<ReplicationConfig> config,
     Function<String, SiteLink> links,
     Supplier<SiteDirective> directive,
     EpochListener epochListener,
-    Consumer<EpochClaim> claimListener,
     PeerClocks peerClocks,
     ReadAdmission readAdmission,
     SessionBudgets budgets,

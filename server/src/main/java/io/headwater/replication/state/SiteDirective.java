@@ -42,8 +42,9 @@ public record SiteDirective(
    *
    * @param startMillis on the clock of {@code sourceSite}, a time before the epoch's first write; 0
    *     if unknown
+   * @param forced false if the source or every other sink is known to take part in its promotion
    */
-  public record KnownEpoch(long epoch, String sourceSite, long startMillis) {}
+  public record KnownEpoch(long epoch, String sourceSite, long startMillis, boolean forced) {}
 
   /** Returns the site called {@code name}, or null if the deployment has none. */
   public @Nullable RemoteSite findRemoteSite(String name) {

@@ -288,7 +288,8 @@ public final class EpochTransitions {
         ? later.stream()
         : Stream.concat(
             later.stream(),
-            Stream.of(new KnownEpoch(directive.epoch(), directive.sourceSite(), 0)));
+            Stream.of(
+                new KnownEpoch(directive.epoch(), directive.sourceSite(), 0, /* forced= */ true)));
   }
 
   /**
@@ -296,6 +297,6 @@ public final class EpochTransitions {
    * source.
    */
   private static boolean isForced(ReplicationState state, KnownEpoch known) {
-    return !Epochs.hasMajorityLevel(known.epoch()) && !known.sourceSite().equals(state.sourceSite);
+    return known.forced() && !known.sourceSite().equals(state.sourceSite);
   }
 }

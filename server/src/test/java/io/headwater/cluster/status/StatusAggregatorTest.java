@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.TestDocuments;
 import io.headwater.cluster.status.StatusAggregator.Sample;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
-import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.List;
 import java.util.SortedMap;
@@ -81,26 +81,16 @@ class StatusAggregatorTest {
     for (Sample sample : samples) {
       byPartition.put(byPartition.size(), sample);
     }
-    var directive =
-        new SiteDirective(
-            1,
-            1,
-            "a",
-            0,
-            false,
-            List.of(new SiteDirective.RemoteSite("b", false, 0, true)),
-            List.of());
     SiteStatus status =
         new StatusAggregator(
                 "a",
-                directive,
-                2,
+                TestDocuments.createSource(List.of("a", "b"), 2),
                 new StatusAggregator.Answers(
                     "a-1", 0, byPartition, List.of(), LagReports.Received.NONE),
                 new LagForecaster(),
                 catchUps,
                 NOW_MILLIS)
-            .buildStatus(null);
+            .buildStatus();
     return Json.decodeValue(Json.encodeValue(status), JsonNode.class).path("sinks").path(0);
   }
 
@@ -118,7 +108,7 @@ class StatusAggregatorTest {
             "b", progress, 10, 0, count, count, 0, UnresolvedWrite.Counts.ZERO);
     return new Sample(
         new ReplicationStatus(
-            1,
+            TestDocuments.FIRST_EPOCH,
             "a",
             Version.ZERO,
             true,

@@ -1,12 +1,13 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
-import io.headwater.record.Epochs;
-import io.headwater.replication.protocol.EpochClaim;
-import io.headwater.replication.state.SiteDirective.RemoteSite;
+import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,8 +97,6 @@ final class EndedCommandNeverActs {
     }
   }
 
-  private record SinkChange(String name, long version, boolean removed) {}
-
   /** The longest lease, and one second for the commit. */
   private static final Duration MAX_DELAY = Duration.ofSeconds(6);
 
@@ -107,9 +106,9 @@ final class EndedCommandNeverActs {
   private final RunLog log;
   private final List<Command> commands = new ArrayList<>();
   private final Map<Long, SiteMetadata> documentsBySiteId = new HashMap<>();
-  private final Map<String, Long> epochsBySiteName = new HashMap<>();
-  private final List<Long> epochs = new ArrayList<>();
-  private final Set<SinkChange> sinkChanges = new HashSet<>();
+  private final Set<Long> candidacyEpochs = new HashSet<>();
+  private final Set<Map.Entry<String, Long>> additions = new HashSet<>();
+  private final Set<Map.Entry<String, Version>> removals = new HashSet<>();
 
   EndedCommandNeverActs(RunLog log) {
     this.log = log;
@@ -127,25 +126,14 @@ final class EndedCommandNeverActs {
       return;
     }
     documentsBySiteId.put(document.siteId(), document);
-    epochsBySiteName.put(site.name, document.epoch());
     checkSinks(site, previous, document);
     checkNodes(site, previous, document);
-    if (!isObsoleteHandover(site, document.getClaim())
-        && epochs.stream().noneMatch(epoch -> Epochs.hasSameIdentifier(epoch, document.epoch()))) {
-      epochs.add(document.epoch());
-      if (Epochs.getNumber(document.epoch()) > 1) {
-        checkAction(site, Action.PROMOTE, document.sourceSite());
+    checkCandidacy(site, previous, document);
+    // A change of source, or the removal of a site, ends its pause.
+    for (String sink : document.listRemoteSites()) {
+      if (previous.sourceSite().equals(document.sourceSite())) {
+        checkSettings(site, previous.getSinkSettings(sink), document.getSinkSettings(sink));
       }
-    }
-    // A change of source or of a site's membership ends its pause.
-    if (!previous.sourceSite().equals(document.sourceSite())
-        || !previous.sites().equals(document.sites())) {
-      return;
-    }
-    for (RemoteSite before : previous.remoteSites()) {
-      document.remoteSites().stream()
-          .filter(after -> after.name().equals(before.name()))
-          .forEach(after -> checkSettings(site, before, after));
     }
   }
 
@@ -157,15 +145,17 @@ final class EndedCommandNeverActs {
   }
 
   /**
-   * Returns whether the target of {@code claim} has already left the drained epoch. The claim is
-   * then checked only if it makes that site the source nevertheless.
+   * A stored candidacy is the effect of a promotion. A source also starts one by itself, to raise
+   * its epoch or because its successor has withdrawn.
    */
-  private boolean isObsoleteHandover(Site site, EpochClaim claim) {
-    long targetEpoch = epochsBySiteName.getOrDefault(claim.sourceSite(), Epochs.NONE);
-    return claim.isHandover()
-        && !claim.sourceSite().equals(site.name)
-        && targetEpoch > claim.baseEpoch()
-        && !Epochs.hasSameIdentifier(targetEpoch, claim.baseEpoch());
+  private void checkCandidacy(Site site, SiteMetadata previous, SiteMetadata document) {
+    Candidacy candidacy = document.epochs().candidacy();
+    if (candidacy != null
+        && candidacyEpochs.add(candidacy.getEpoch())
+        && candidacy.kind() != Candidacy.Kind.RAISE
+        && !previous.epochs().shouldResumeSource(site.name)) {
+      checkAction(site, Action.PROMOTE, site.name);
+    }
   }
 
   /** Checks each change at the first site that applies it. A restore renumbers earlier changes. */
@@ -173,20 +163,17 @@ final class EndedCommandNeverActs {
     for (SiteEntry entry : document.sites()) {
       SiteEntry before = previous.findSite(entry.name());
       if (entry.version() > 0
-          && sinkChanges.add(new SinkChange(entry.name(), entry.version(), entry.removed()))
-          && (before == null
-              || !(entry.equals(before.assignEpoch(document.epoch()))
-                  || cancelsRemoval(document, before, entry)))) {
-        checkAction(site, entry.removed() ? Action.REMOVE_SINK : Action.ADD_SINK, entry.name());
+          && additions.add(Map.entry(entry.name(), entry.version()))
+          && (before == null || !entry.equals(before.assignEpoch(document.epoch())))) {
+        checkAction(site, Action.ADD_SINK, entry.name());
       }
     }
-  }
-
-  /** A source cancels a removal that it has not made, and a sink cancels that of its source. */
-  private boolean cancelsRemoval(SiteMetadata document, SiteEntry before, SiteEntry after) {
-    return !after.removed()
-        && sinkChanges.contains(new SinkChange(after.name(), after.version() - 1, true))
-        && (!before.removed() || after.name().equals(document.sourceSite()));
+    for (SiteMember member : document.membership().sites()) {
+      if (member.state() == SiteMember.State.REMOVED
+          && removals.add(Map.entry(member.name(), member.changeRevision()))) {
+        checkAction(site, Action.REMOVE_SINK, member.name());
+      }
+    }
   }
 
   private void checkNodes(Site site, SiteMetadata previous, SiteMetadata document) {
@@ -226,11 +213,12 @@ final class EndedCommandNeverActs {
     return member.state() == Member.State.LEAVING;
   }
 
-  private void checkSettings(Site site, RemoteSite before, RemoteSite after) {
+  private void checkSettings(Site site, SinkSettings before, SinkSettings after) {
     if (before.paused() != after.paused()) {
       checkAction(site, after.paused() ? Action.PAUSE : Action.RESUME, after.name());
     }
-    if (before.resetId() < after.resetId()) {
+    if (before.getResetId(Long.MAX_VALUE) < after.getResetId(Long.MAX_VALUE)
+        || before.approval().compareTo(after.approval()) < 0) {
       checkAction(site, Action.RESET, after.name());
     }
   }

@@ -195,7 +195,7 @@ final class SiteNode {
   /** A node starts its replicas only after it has stored its site's metadata. */
   boolean hasStoredMetadata() {
     var engines = new MemoryEngineProvider(copyData().image(), 0, Runnable::run);
-    return StoredMetadata.loadFrom(new EngineNodeStore(engines)) != null;
+    return StoredMetadata.loadFrom(new EngineNodeStore(engines), site.name) != null;
   }
 
   void wipeData() {

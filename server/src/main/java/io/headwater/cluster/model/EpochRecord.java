@@ -1,0 +1,53 @@
+package io.headwater.cluster.model;
+
+import io.headwater.record.Epochs;
+import io.headwater.replication.state.SiteDirective;
+import java.util.Objects;
+
+/**
+ * What a site knows about one epoch. A flag that is set at any site spreads to all.
+ *
+ * @param sourceSite the candidate that has chosen {@code epoch}
+ * @param startMillis on the clock of {@code sourceSite}, a time before the epoch's first write; 0
+ *     if unknown
+ * @param forced whether its history may lack changes that a sink has served
+ * @param legacy whether a release without epoch levels has chosen it
+ * @param withdrawn whether its candidate will never fork it
+ */
+public record EpochRecord(
+    long epoch,
+    String sourceSite,
+    long startMillis,
+    boolean forced,
+    boolean legacy,
+    boolean withdrawn) {
+  public EpochRecord {
+    Objects.requireNonNull(sourceSite, "source_site is required");
+  }
+
+  public static EpochRecord create(
+      long epoch, String sourceSite, long startMillis, boolean forced) {
+    return new EpochRecord(
+        epoch, sourceSite, startMillis, forced, /* legacy= */ false, /* withdrawn= */ false);
+  }
+
+  /** Until the epoch's own record arrives, its start is unknown, and so is whether it is forced. */
+  public SiteDirective.KnownEpoch toKnownEpoch() {
+    boolean unproven = !legacy && (startMillis == 0 || !Epochs.hasMajorityLevel(epoch));
+    return new SiteDirective.KnownEpoch(epoch, sourceSite, startMillis, forced || unproven);
+  }
+
+  EpochRecord mergeWith(EpochRecord other) {
+    return new EpochRecord(
+        epoch,
+        sourceSite,
+        Math.max(startMillis, other.startMillis),
+        forced || other.forced,
+        legacy || other.legacy,
+        withdrawn || other.withdrawn);
+  }
+
+  EpochRecord markWithdrawn() {
+    return new EpochRecord(epoch, sourceSite, startMillis, forced, legacy, /* withdrawn= */ true);
+  }
+}

@@ -1,0 +1,57 @@
+package io.headwater.cluster.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the source's operator has ordered for the site {@code name}. A new source has no settings.
+ *
+ * @param epochOverride null unless the source must make that site follow it, whatever its promise
+ * @param approval what the operator accepts for that site's next admission
+ * @param waitCause why that site, by its last report, does not follow the source or is no voter
+ */
+public record SinkSettings(
+    String name,
+    boolean paused,
+    @Nullable EpochOverride epochOverride,
+    Approval approval,
+    @Nullable WaitCause waitCause) {
+  /**
+   * Makes the source raise its epoch above {@code minEpoch}, and above any promise of the site.
+   *
+   * @param resetId 0 if the site keeps its data and lists what diverges; otherwise identifies a
+   *     {@code sink reset}, and exceeds the identifiers of this source's earlier ones
+   */
+  public record EpochOverride(long minEpoch, long resetId) {}
+
+  /** An operator's consent that a learner may serve older values than it has served before. */
+  public enum Approval {
+    NONE,
+    RESET,
+    FORCED_RESET
+  }
+
+  public static SinkSettings createDefault(String name) {
+    return new SinkSettings(name, false, null, Approval.NONE, null);
+  }
+
+  /** Returns the reset that is in force while the source is in {@code epoch}, or 0. */
+  public long getResetId(long epoch) {
+    return epochOverride != null && epoch > epochOverride.minEpoch() ? epochOverride.resetId() : 0;
+  }
+
+  public SinkSettings withPaused(boolean value) {
+    return new SinkSettings(name, value, epochOverride, approval, waitCause);
+  }
+
+  public SinkSettings withEpochOverride(@Nullable EpochOverride value) {
+    return new SinkSettings(name, paused, value, approval, waitCause);
+  }
+
+  public SinkSettings withApproval(Approval value) {
+    return new SinkSettings(name, paused, epochOverride, value, waitCause);
+  }
+
+  public SinkSettings withWaitCause(@Nullable WaitCause value) {
+    return new SinkSettings(name, paused, epochOverride, approval, value);
+  }
+}

@@ -1,0 +1,52 @@
+package io.headwater.cluster.model;
+
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import java.util.Objects;
+
+/**
+ * A site in the membership of the deployment.
+ *
+ * @param changeRevision the revision that has set {@code state}
+ * @param incarnation the {@link SiteMetadata#siteId} with which the site was last a voter
+ * @param reconciledEpoch the last epoch, since the last change of the members, in which the site
+ *     was an exact copy without a quarantined key. All that it has served until then is in the
+ *     history of that epoch.
+ */
+public record SiteMember(
+    String name, State state, Version changeRevision, long incarnation, long reconciledEpoch) {
+  /** The incarnation of a site that has never been a voter, and so has served nothing. */
+  public static final long NO_INCARNATION = 0;
+
+  /** The incarnation of a site that may have been a voter. */
+  public static final long UNKNOWN_INCARNATION = -1;
+
+  /** Only a {@link #MEMBER} counts toward a majority, and only its epochs are accepted. */
+  public enum State {
+    JOINING,
+    MEMBER,
+    REMOVED
+  }
+
+  public SiteMember {
+    Objects.requireNonNull(name, "name is required");
+    Objects.requireNonNull(state, "state is required");
+    Objects.requireNonNull(changeRevision, "change_revision is required");
+  }
+
+  public static SiteMember createNew(String name, State state) {
+    return new SiteMember(name, state, Version.ZERO, NO_INCARNATION, Epochs.NONE);
+  }
+
+  public SiteMember withState(State value, Version revision) {
+    return new SiteMember(name, value, revision, incarnation, reconciledEpoch);
+  }
+
+  public SiteMember withIncarnation(long value) {
+    return new SiteMember(name, state, changeRevision, value, reconciledEpoch);
+  }
+
+  public SiteMember withReconciledEpoch(long value) {
+    return new SiteMember(name, state, changeRevision, incarnation, value);
+  }
+}

@@ -1,0 +1,131 @@
+package io.headwater.cluster.model;
+
+import io.headwater.cluster.model.SiteMember.State;
+import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites of the deployment. Only the source changes them; the others copy the highest revision.
+ *
+ * @param revision the source's epoch and a counter
+ * @param committedRevision a revision that a majority of the members has stored
+ * @param sites by name, with the local site and the removed ones
+ */
+public record SiteMembership(Version revision, Version committedRevision, List<SiteMember> sites) {
+  public SiteMembership {
+    Objects.requireNonNull(revision, "revision is required");
+    Objects.requireNonNull(committedRevision, "committed_revision is required");
+    sites = sites.stream().sorted(Comparator.comparing(SiteMember::name)).toList();
+  }
+
+  public @Nullable SiteMember findSite(String name) {
+    return sites.stream().filter(site -> site.name().equals(name)).findAny().orElse(null);
+  }
+
+  public boolean hasState(String name, State state) {
+    SiteMember site = findSite(name);
+    return site != null && site.state() == state;
+  }
+
+  public boolean isMember(String name) {
+    return hasState(name, State.MEMBER);
+  }
+
+  public List<String> listMembers() {
+    return sites.stream().map(SiteMember::name).filter(this::isMember).toList();
+  }
+
+  public List<String> listMembersExcept(String name) {
+    return listMembers().stream().filter(member -> !member.equals(name)).toList();
+  }
+
+  public boolean isMajority(Collection<String> names) {
+    List<String> members = listMembers();
+    return 2 * members.stream().filter(names::contains).count() > members.size();
+  }
+
+  /** Returns whether {@code name} is a member here, or has become one since in {@code other}. */
+  public boolean acceptsSite(String name, SiteMembership other) {
+    SiteMember known = findSite(name);
+    SiteMember reported = other.findSite(name);
+    return isMember(name)
+        || (reported != null
+            && reported.state() == State.MEMBER
+            && reported
+                .changeRevision()
+                .isAfter(known == null ? Version.ZERO : known.changeRevision()));
+  }
+
+  /** Returns the revision of the last addition or removal of a member. */
+  public Version getLastChange() {
+    return sites.stream()
+        .filter(site -> site.state() != State.JOINING)
+        .map(SiteMember::changeRevision)
+        .reduce(Version.ZERO, Version::max);
+  }
+
+  /** Returns whether a change since {@code sinceEpoch} awaits its majority. */
+  public boolean hasPendingChange(long sinceEpoch) {
+    return getLastChange().epoch() >= sinceEpoch && getLastChange().isAfter(committedRevision);
+  }
+
+  /** Returns whether a majority has stored the last change, and the epoch of {@link #revision}. */
+  public boolean isCommitted() {
+    return committedRevision.epoch() == revision.epoch()
+        && !getLastChange().isAfter(committedRevision);
+  }
+
+  /** Returns the first revision of {@code epoch}, unless this one is later. */
+  public SiteMembership enterEpoch(long epoch) {
+    return new SiteMembership(
+        Version.max(revision, new Version(epoch, 0)), committedRevision, sites);
+  }
+
+  public SiteMembership markCommitted() {
+    return new SiteMembership(revision, revision, sites);
+  }
+
+  /** Adds or replaces {@code site} in the next revision, unless that changes nothing. */
+  public SiteMembership putSite(SiteMember site) {
+    return sites.contains(site)
+        ? this
+        : new SiteMembership(
+            revision.getNext(),
+            committedRevision,
+            Stream.concat(
+                    sites.stream().filter(other -> !other.name().equals(site.name())),
+                    Stream.of(site))
+                .toList());
+  }
+
+  /** Like {@link #putSite}; does nothing if {@code name} is unknown. */
+  public SiteMembership updateSite(String name, UnaryOperator<SiteMember> change) {
+    SiteMember site = findSite(name);
+    return site == null ? this : putSite(change.apply(site));
+  }
+
+  /**
+   * Gives {@code name} the {@code state}. If that changes the members, none of the others is
+   * reconciled any more: one that misses the change may follow a site that is not a member.
+   */
+  public SiteMembership changeState(String name, State state) {
+    if (hasState(name, state)) {
+      return this;
+    }
+    SiteMembership result = this;
+    if (isMember(name) || state == State.MEMBER) {
+      for (String member : listMembersExcept(name)) {
+        result = result.updateSite(member, site -> site.withReconciledEpoch(Epochs.NONE));
+      }
+    }
+    SiteMember site = Objects.requireNonNullElse(findSite(name), SiteMember.createNew(name, state));
+    return result.putSite(site.withState(state, result.revision.getNext()));
+  }
+}

@@ -1,0 +1,328 @@
+package io.headwater.cluster.sites;
+
+import io.headwater.cluster.model.Candidacy;
+import io.headwater.cluster.model.Candidacy.Kind;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.WaitCause;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SiteQueries.PromiseReply;
+import io.headwater.record.Epochs;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.takeover.ForkProgress;
+import io.headwater.replication.takeover.PartitionAnswer;
+import io.headwater.replication.takeover.PromotionRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the site's stored {@link Candidacy} to its end.
+ *
+ * <ol>
+ *   <li>Another site promises, and then this one. If the others refuse, the epoch is withdrawn.
+ *   <li>The members promise, and their partitions answer.
+ *   <li>Once every partition has its quorum, the candidacy is marked as forking.
+ *   <li>Each partition catches up and forks. Steps 2 and 4 repeat, so a lost donor is replaced.
+ * </ol>
+ *
+ * A raise has only the first step, which then needs a majority.
+ */
+final class CandidacyDriver {
+  record ForkRequest(PromotionRequest request, Map<String, PartitionAnswer> answers) {}
+
+  private static final Procedure<ForkRequest, ForkProgress> FORK_EPOCH =
+      new Procedure<>("fork_epoch", ForkRequest.class, ForkProgress.class);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  /** A candidacy that no site promises ends, so that it does not depose a source much later. */
+  private static final Duration FIRST_PROMISE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long the partitions catch up before they get new answers. */
+  private static final Duration FORK_TIMEOUT = Duration.ofSeconds(3);
+
+  private final SiteContext context;
+  private final SiteQueries queries;
+
+  private @Nullable Attempt attempt;
+
+  CandidacyDriver(SiteContext context, SiteQueries queries) {
+    this.context = context;
+    this.queries = queries;
+  }
+
+  static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
+    server.registerProcedure(
+        FORK_EPOCH,
+        (partition, fork) -> controls.apply(partition).forkEpoch(fork.request(), fork.answers()));
+  }
+
+  void advanceCandidacy() {
+    Candidacy candidacy = context.getDocument().epochs().candidacy();
+    if (candidacy == null) {
+      attempt = null;
+      return;
+    }
+    if (attempt == null || attempt.epoch != candidacy.getEpoch()) {
+      attempt = new Attempt(candidacy.getEpoch());
+    }
+    attempt.step.startIfDue(RETRY_INTERVAL, attempt::runRound);
+  }
+
+  /** This node's work on the candidacy for {@code epoch}. */
+  private final class Attempt {
+    final long epoch;
+    final BackgroundStep step = new BackgroundStep(context.control(), "the promotion");
+    final long promiseDeadlineNanos = context.control().computeDeadline(FIRST_PROMISE_TIMEOUT);
+
+    /** A site that was silent during the probe delays a round, so it is asked only if needed. */
+    boolean asksAllMembers;
+
+    Attempt(long epoch) {
+      this.epoch = epoch;
+    }
+
+    CompletableFuture<?> runRound() {
+      return context.metadata().readDocument().thenCompose(this::continueCandidacy);
+    }
+
+    private CompletableFuture<?> continueCandidacy(SiteMetadata document) {
+      Candidacy candidacy = document.epochs().candidacy();
+      if (candidacy == null || candidacy.getEpoch() != epoch) {
+        return CompletableFuture.completedFuture(null);
+      }
+      if (candidacy.kind() == Kind.RAISE) {
+        return requestRaise(document, candidacy);
+      }
+      return document.epoch() == epoch
+          ? listUnforkedPartitions().thenCompose(unforked -> collectAnswers(document, unforked))
+          : requestFirstPromise(document, candidacy);
+    }
+
+    private CompletableFuture<?> requestRaise(SiteMetadata document, Candidacy candidacy) {
+      return SiteQueries.collectResults(
+              candidacy.expectedSites(),
+              site -> queries.requestPromise(site, document),
+              replies -> isMajority(document, replies.values()))
+          .thenCompose(
+              replies ->
+                  updateCandidacy(
+                      listReports(replies),
+                      current -> {
+                        if (isMajority(current, replies.values())) {
+                          return current.raiseEpoch(candidacy.record());
+                        }
+                        // The source then plans the raise again, above this epoch or without a
+                        // majority.
+                        boolean blocked =
+                            findRefusal(replies) != null
+                                || SourceRules.getOverriddenEpoch(current) >= current.epoch();
+                        return blocked && context.control().hasPassed(promiseDeadlineNanos)
+                            ? current.withEpochs(current.epochs().endCandidacy())
+                            : current;
+                      }));
+    }
+
+    private boolean isMajority(SiteMetadata document, Collection<PromiseReply> replies) {
+      Stream<String> voters =
+          replies.stream()
+              .filter(reply -> reply.refusal() == null && reply.report().isVoter())
+              .map(reply -> reply.report().site());
+      return document
+          .membership()
+          .isMajority(Stream.concat(Stream.of(context.getSiteName()), voters).toList());
+    }
+
+    private CompletableFuture<?> requestFirstPromise(SiteMetadata document, Candidacy candidacy) {
+      boolean handover = candidacy.kind() == Kind.HANDOVER;
+      return SiteQueries.collectResults(
+              handover ? List.of(document.sourceSite()) : candidacy.expectedSites(),
+              site -> queries.requestPromise(site, document),
+              CandidacyDriver::hasPromise)
+          .thenCompose(
+              replies ->
+                  updateCandidacy(
+                          listReports(replies),
+                          current -> {
+                            String refusal = findRefusal(replies);
+                            if (current.epoch() == epoch || hasPromise(replies)) {
+                              return current.promiseEpoch(candidacy.record());
+                            }
+                            if (refusal != null) {
+                              return current.endCandidacy(epoch, refusal);
+                            }
+                            // The drained source may have promised, and only in time.
+                            return !handover && context.control().hasPassed(promiseDeadlineNanos)
+                                ? current.endCandidacy(
+                                    epoch,
+                                    "no promise has arrived from "
+                                        + String.join(" or ", candidacy.expectedSites()))
+                                : current;
+                          })
+                      .thenCompose(
+                          current ->
+                              current.epoch() == epoch
+                                  ? continueCandidacy(current)
+                                  : CompletableFuture.completedFuture(null)));
+    }
+
+    private CompletableFuture<?> collectAnswers(SiteMetadata document, List<Integer> partitions) {
+      if (partitions.isEmpty()) {
+        return updateCandidacy(List.of(), SiteMetadata::becomeSource);
+      }
+      Candidacy candidacy = Objects.requireNonNull(document.epochs().candidacy());
+      List<String> sites = new ArrayList<>(List.of(context.getSiteName()));
+      sites.addAll(
+          asksAllMembers
+              ? document.membership().listMembersExcept(context.getSiteName())
+              : candidacy.expectedSites());
+      return SiteQueries.collectResults(
+              sites, site -> queries.freezeSite(site, document), _ -> false)
+          .thenCompose(
+              answers -> {
+                var quorum = new PromotionQuorum(context.getSiteName(), answers, partitions);
+                PromotionQuorum.Refusal refusal =
+                    quorum.findRefusal(epoch, candidacy.kind(), listRequiredSites(candidacy));
+                asksAllMembers |= refusal != null;
+                return updateCandidacy(
+                        quorum.listReports(),
+                        current ->
+                            refusal == null
+                                ? beginFork(current, quorum)
+                                : recordRefusal(current, refusal))
+                    .thenCompose(
+                        current ->
+                            refusal == null && current.epochs().hasCandidacy(epoch)
+                                ? forkPartitions(quorum, candidacy.kind(), partitions)
+                                : CompletableFuture.completedFuture(null));
+              });
+    }
+
+    private SiteMetadata recordRefusal(SiteMetadata document, PromotionQuorum.Refusal refusal) {
+      Candidacy candidacy = Objects.requireNonNull(document.epochs().candidacy());
+      return refusal.lacksSites() || candidacy.forking()
+          ? document.withWaitCause(new WaitCause(refusal.message(), WaitCause.Command.PROMOTE))
+          : document.endCandidacy(epoch, refusal.message());
+    }
+
+    private CompletableFuture<?> forkPartitions(
+        PromotionQuorum quorum, Kind kind, List<Integer> partitions) {
+      PromotionRequest request = quorum.createRequest(epoch, kind);
+      CompletableFuture<String> cause = CompletableFuture.completedFuture("");
+      for (int partition : partitions) {
+        var fork = new ForkRequest(request, quorum.getAnswers(partition));
+        cause =
+            cause.thenCombine(
+                context.calls().callLeaders(FORK_EPOCH, fork, List.of(partition), FORK_TIMEOUT),
+                (previous, results) -> {
+                  ForkProgress progress = results.values().get(partition);
+                  if (!previous.isEmpty() || (progress != null && progress.forked())) {
+                    return previous;
+                  }
+                  return progress == null
+                      ? Objects.requireNonNull(results.errors().get(partition))
+                      : "partition %d: %s".formatted(partition, progress.cause());
+                });
+      }
+      return cause.thenCompose(this::awaitFork);
+    }
+
+    private CompletableFuture<?> awaitFork(String cause) {
+      return context
+          .control()
+          .pollUntil(
+              this::listUnforkedPartitions,
+              unforked -> unforked.isEmpty() || !context.getDocument().epochs().hasCandidacy(epoch),
+              context.control().computeDeadline(FORK_TIMEOUT))
+          .thenCompose(
+              unforked ->
+                  updateCandidacy(
+                      List.of(),
+                      current ->
+                          unforked.isEmpty()
+                              ? current.becomeSource()
+                              : current.withWaitCause(
+                                  cause.isEmpty() ? null : new WaitCause(cause, null))));
+    }
+
+    private CompletableFuture<List<Integer>> listUnforkedPartitions() {
+      return context
+          .collector()
+          .sampleTakeoverStatuses()
+          .thenApply(
+              results ->
+                  context.getPartitions().stream()
+                      .filter(
+                          partition ->
+                              !(results.values().get(partition) instanceof TakeoverStatus status
+                                  && status.source()
+                                  && status.replication().epoch() == epoch))
+                      .toList());
+    }
+
+    /** Merges {@code reports}, and then applies {@code change} if the candidacy still exists. */
+    private CompletableFuture<SiteMetadata> updateCandidacy(
+        List<SiteReport> reports, UnaryOperator<SiteMetadata> change) {
+      return context
+          .metadata()
+          .updateDocument(
+              document -> {
+                SiteMetadata merged = context.getRules().mergeReports(document, reports);
+                return merged.epochs().hasCandidacy(epoch) ? change.apply(merged) : merged;
+              });
+    }
+  }
+
+  /** Without a majority, the epoch must not lose what the sites of the probe hold. */
+  private static List<String> listRequiredSites(Candidacy candidacy) {
+    return candidacy.kind() == Kind.RESTORE || !Epochs.hasMajorityLevel(candidacy.getEpoch())
+        ? candidacy.expectedSites()
+        : List.of();
+  }
+
+  private static SiteMetadata beginFork(SiteMetadata document, PromotionQuorum quorum) {
+    Candidacy candidacy = Objects.requireNonNull(document.epochs().candidacy());
+    if (candidacy.forking()) {
+      return document;
+    }
+    SiteMetadata result = PromiseRules.mergeMembership(document, quorum.getMembership());
+    return result
+        .withEpochs(
+            result
+                .epochs()
+                .withCandidacy(candidacy.markForking())
+                .withUnansweredSites(quorum.listUnansweredSites()))
+        .withWaitCause(null)
+        .beginFork();
+  }
+
+  private static List<SiteReport> listReports(SortedMap<String, PromiseReply> replies) {
+    return replies.values().stream().map(PromiseReply::report).toList();
+  }
+
+  private static boolean hasPromise(SortedMap<String, PromiseReply> replies) {
+    return replies.values().stream().anyMatch(reply -> reply.refusal() == null);
+  }
+
+  private static @Nullable String findRefusal(SortedMap<String, PromiseReply> replies) {
+    return replies.values().stream()
+        .filter(reply -> reply.refusal() != null)
+        .map(
+            reply ->
+                "%s refuses the promotion, because %s"
+                    .formatted(reply.report().site(), reply.refusal()))
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,222 @@
+package io.headwater.cluster.sites;
+
+import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
+import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
+import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
+
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SinkSettings;
+import io.headwater.cluster.model.SinkSettings.EpochOverride;
+import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteMember.State;
+import io.headwater.cluster.model.SiteMembership;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.WaitCause;
+import io.headwater.config.Address;
+import io.headwater.record.Epochs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Adds and removes sinks. The members change by one site at a time, and a change waits until a
+ * majority has stored the previous one in the current epoch. So any two majorities intersect.
+ */
+public final class SinkMembership {
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The time in which a running site connects and reports that it refuses the source. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final SiteContext context;
+  private final SiteQueries queries;
+
+  public SinkMembership(SiteContext context, SiteQueries queries) {
+    this.context = context;
+    this.queries = queries;
+  }
+
+  /**
+   * Lets the site {@code name} follow this source, or changes its addresses. It becomes a member
+   * once it is an exact copy. Returns the sinks.
+   *
+   * @param force whether it must follow even if it has promised a higher epoch, and becomes a
+   *     member without a majority for the previous change
+   */
+  public CompletableFuture<List<String>> addSink(
+      String name, List<Address> linkAddresses, boolean force) {
+    if (linkAddresses.isEmpty()) {
+      throw new OperationException(
+          INVALID_REQUEST, "link_addresses is empty; expected the link addresses of " + name);
+    }
+    return pollDocument(document -> force || !isRemovalPending(document, name))
+        .thenCompose(
+            document -> {
+              SiteEntry known = document.findSite(name);
+              long version =
+                  SiteEntry.computeNextVersion(
+                      known == null ? 0 : known.version(), document.epoch());
+              var entry = new SiteEntry(name, version, linkAddresses, List.of(), true);
+              return context
+                  .metadata()
+                  .updateDocument(current -> inviteSite(current, entry, force));
+            })
+        .thenCompose(
+            document ->
+                force || document.membership().isMember(name)
+                    ? CompletableFuture.completedFuture(document)
+                    : requireNoRefusal(document, name))
+        .thenApply(SiteMetadata::listRemoteSites);
+  }
+
+  /**
+   * Removes the site {@code name}, and returns the sinks once a majority has stored that.
+   *
+   * @param force whether to wait for no majority
+   */
+  public CompletableFuture<List<String>> removeSink(String name, boolean force) {
+    return pollDocument(document -> force || permitsRemoval(document, name))
+        .thenCompose(
+            _ -> context.metadata().updateDocument(current -> removeSite(current, name, force)))
+        .thenCompose(_ -> pollDocument(document -> force || !isRemovalPending(document, name)))
+        .thenApply(
+            document -> {
+              document.requireSource(context.getSiteName());
+              if (!force && isRemovalPending(document, name)) {
+                throw new OperationException(
+                    UNAVAILABLE,
+                    "%s gets no further writes, but no majority of %s has stored its removal, so a failover can undo it. That ends by itself once those sites are reachable"
+                        .formatted(name, document.membership().listMembers()));
+              }
+              return document.listRemoteSites();
+            });
+  }
+
+  private SiteMetadata inviteSite(SiteMetadata document, SiteEntry entry, boolean force) {
+    String name = entry.name();
+    // Any empty site can be restored as the source, and must know its sinks before that.
+    if (document.epoch() != Epochs.NONE || name.equals(context.getSiteName())) {
+      requireOtherSite(document, name);
+    }
+    SiteEntry known = document.findSite(name);
+    if (known == null && document.sites().size() >= PromiseRules.MAX_SITE_COUNT) {
+      throw new OperationException(
+          REFUSED,
+          "a deployment can use at most %d names of other sites"
+              .formatted(PromiseRules.MAX_SITE_COUNT));
+    }
+    if (!force && isRemovalPending(document, name)) {
+      throw createPendingError(document);
+    }
+
+    SiteMetadata result =
+        known == null || entry.version() > known.version() ? document.putSite(entry) : document;
+    SiteMembership membership = result.membership();
+    if (document.epoch() == Epochs.NONE) {
+      return result.withMembership(membership.changeState(name, State.MEMBER));
+    }
+    if (!membership.isMember(name)) {
+      // No promotion has asked a removed site what it has served.
+      long sinceEpoch = document.epochs().sourceSinceEpoch();
+      membership =
+          membership
+              .changeState(name, State.JOINING)
+              .updateSite(
+                  name,
+                  site ->
+                      site.reconciledEpoch() < sinceEpoch
+                          ? site.withReconciledEpoch(Epochs.NONE)
+                          : site);
+    }
+    return result
+        .withMembership(membership)
+        .updateSinkSettings(
+            name,
+            sink ->
+                force && sink.epochOverride() == null
+                    ? sink.withEpochOverride(new EpochOverride(Epochs.NONE, 0))
+                    : sink);
+  }
+
+  private CompletableFuture<SiteMetadata> requireNoRefusal(SiteMetadata document, String name) {
+    return context
+        .control()
+        .pollUntil(
+            () -> queries.requestReport(name),
+            Optional::isPresent,
+            context.control().computeDeadline(REFUSAL_TIMEOUT))
+        .thenApply(
+            report -> {
+              WaitCause refusal =
+                  report.map(present -> SourceRules.findWaitCause(document, present)).orElse(null);
+              if (refusal != null
+                  && refusal.requiredCommand() == WaitCause.Command.SINK_ADD_FORCE) {
+                throw new OperationException(REFUSED, refusal.cause());
+              }
+              return document;
+            });
+  }
+
+  private SiteMetadata removeSite(SiteMetadata document, String name, boolean force) {
+    requireOtherSite(document, name);
+    if (document.findSite(name) == null) {
+      throw new OperationException(
+          INVALID_REQUEST,
+          "unknown sink \"%s\"; expected one of %s".formatted(name, document.listRemoteSites()));
+    }
+    if (!force && !permitsRemoval(document, name)) {
+      throw createPendingError(document);
+    }
+    SiteMetadata.Drain drain = document.drain();
+    return document
+        .withMembership(document.membership().changeState(name, State.REMOVED))
+        .updateSinkSettings(name, _ -> SinkSettings.createDefault(name))
+        .withDrain(drain != null && drain.target().equals(name) ? null : drain);
+  }
+
+  private void requireOtherSite(SiteMetadata document, String name) {
+    document.requireSource(context.getSiteName());
+    if (name.equals(context.getSiteName())) {
+      throw new OperationException(INVALID_REQUEST, name + " is the source; expected another site");
+    }
+    if (document.epoch() != Epochs.NONE && !document.epochs().isSource()) {
+      throw new OperationException(
+          REFUSED, "the promotion of %s has not finished".formatted(context.getSiteName()));
+    }
+  }
+
+  /** The source of two sites needs no majority for its epoch, as its promotion has needed none. */
+  private static boolean permitsRemoval(SiteMetadata document, String name) {
+    SiteMembership membership = document.membership();
+    return !document.epochs().isSource()
+        || !membership.isMember(name)
+        || membership.isCommitted()
+        || (membership.listMembers().size() == 2
+            && !membership.hasPendingChange(document.epochs().sourceSinceEpoch()));
+  }
+
+  private static boolean isRemovalPending(SiteMetadata document, String name) {
+    SiteMembership membership = document.membership();
+    return document.epochs().isSource()
+        && membership.hasState(name, State.REMOVED)
+        && membership.hasPendingChange(document.epochs().sourceSinceEpoch());
+  }
+
+  private static OperationException createPendingError(SiteMetadata document) {
+    return new OperationException(
+        REFUSED,
+        "no majority of %s has confirmed this source's epoch and its last change of the members. Repeat the command once they are reachable, or add --force, after which the unreachable sites can have a source of their own"
+            .formatted(document.membership().listMembers()));
+  }
+
+  private CompletableFuture<SiteMetadata> pollDocument(Predicate<SiteMetadata> condition) {
+    return context
+        .control()
+        .pollUntil(
+            context.metadata()::readDocument,
+            condition,
+            context.control().computeDeadline(MAJORITY_TIMEOUT));
+  }
+}

@@ -1,0 +1,43 @@
+package io.headwater.cluster.sites;
+
+import io.headwater.cluster.leadership.LeaderDirectory;
+import io.headwater.cluster.metadata.MetadataClient;
+import io.headwater.cluster.metadata.MetadataGroup;
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.RemoteCalls;
+import io.headwater.cluster.status.StatusCollector;
+import java.util.List;
+
+/** What the classes of this package share. */
+public record SiteContext(
+    ControlContext control,
+    MetadataGroup group,
+    MetadataClient metadata,
+    LeaderDirectory directory,
+    StatusCollector collector,
+    CallClient calls,
+    RemoteCalls remoteCalls) {
+  public String getSiteName() {
+    return control.getSiteName();
+  }
+
+  public PromiseRules getRules() {
+    return new PromiseRules(getSiteName());
+  }
+
+  /** Returns the newest document that this node knows, which may be stale. */
+  SiteMetadata getDocument() {
+    return group.getDocument();
+  }
+
+  List<Integer> getPartitions() {
+    return getDocument().placement().getPartitions();
+  }
+
+  /** Returns whether this node takes the site's steps. Another may briefly believe so too. */
+  boolean isCoordinator() {
+    return getDocument().revision() > 0 && directory.findLeader(0) == control.getLocalNodeId();
+  }
+}

@@ -1,0 +1,196 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.WaitCause;
+import io.headwater.cluster.model.WaitCause.Command;
+import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.config.Address;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** When a site that was emptied or added serves reads and votes. */
+final class LearnerAdmissionTest {
+  private final ScriptedSites sites =
+      ScriptedSites.startSites(RunParameters.createDefault(1, 2, 12));
+  private final KeyHistory key = sites.getKey(0);
+  private final int firstWrite = sites.writeKey(sites.siteA, key);
+
+  LearnerAdmissionTest() {
+    sites.runForSeconds(3);
+  }
+
+  @Test
+  void refilledSinkServesNothingUntilTheOtherSinkAnswers() {
+    sites.isolateSite(sites.siteB);
+    sites.wipeSite(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(15);
+
+    assertLearner(sites.siteA, sites.siteC, null);
+    assertThat(sites.getStatus(sites.siteC).waiting().cause()).contains("until site-b confirms");
+
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteC).voter()).isTrue();
+  }
+
+  @Test
+  void refilledSinkDoesNotServeTheValuesOfADeposedSource() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    int write = sites.writeKey(sites.siteB, key);
+    sites.waitUntil(() -> sites.readKey(sites.siteC, key) == write);
+    sites.wipeSite(sites.siteC);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(15);
+
+    assertLearner(sites.siteA, sites.siteC, null);
+
+    sites.checkConvergence();
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(write);
+  }
+
+  @Test
+  void sinkIsAdmittedAfterASwitchoverDuringItsRefill() {
+    sites.wipeSite(sites.siteC);
+    sites.isolateSite(sites.siteC);
+    sites.switchSource(sites.siteA, sites.siteB);
+
+    sites.deployment.network.healAll();
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+  }
+
+  @Test
+  void sinkThatAForcedPromotionHasMissedNeedsAReset() {
+    sites.isolateSite(sites.siteB);
+    int lostWrite = sites.writeKey(sites.siteA, key);
+    sites.waitUntil(() -> sites.readKey(sites.siteC, key) == lostWrite);
+    sites.wipeSite(sites.siteC);
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+    assertLearner(sites.siteB, sites.siteC, Command.SINK_RESET);
+    String epochId = sites.getStatus(sites.siteB).epochId();
+
+    sites.siteC.resetRequested = true;
+    sites.runCommand(
+        sites.siteB, site -> site.resetSink(sites.siteC.name, true, /* force= */ false));
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+    assertThat(sites.getStatus(sites.siteB).epochId()).isEqualTo(epochId);
+  }
+
+  @Test
+  void sinkThatWasReconciledAfterAForcedPromotionIsAdmitted() {
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteB, 0);
+    sites.checkConvergence();
+    sites.runForSeconds(5);
+
+    sites.wipeSite(sites.siteC);
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(sites.readKey(sites.siteB, key));
+  }
+
+  @Test
+  void twoEmptiedSinksNeedAForcedReset() {
+    sites.wipeSite(sites.siteB);
+    sites.wipeSite(sites.siteC);
+    sites.runForSeconds(15);
+    assertLearner(sites.siteA, sites.siteB, Command.SINK_RESET_FORCE);
+    assertThat(awaitFailure(sites.siteA, site -> site.resetSink(sites.siteB.name, true, false)))
+        .hasMessageContainingAll("site-c has lost its data too", "--force");
+
+    sites.runCommand(
+        sites.siteA, site -> site.resetSink(sites.siteB.name, true, /* force= */ true));
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(firstWrite);
+    sites.runForSeconds(5);
+    assertLearner(sites.siteA, sites.siteC, Command.SINK_RESET);
+    sites.runCommand(
+        sites.siteA, site -> site.resetSink(sites.siteC.name, true, /* force= */ false));
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+  }
+
+  @Test
+  void failoverBesideALearnerNeedsForce() {
+    sites.wipeSite(sites.siteC);
+    sites.isolateSite(sites.siteA);
+    sites.runForSeconds(5);
+
+    assertThat(awaitFailure(sites.siteB, site -> site.promoteSite(false, 0)))
+        .hasMessageContainingAll("site-c is a learner", "--force");
+  }
+
+  @Test
+  void addedSiteThatWasPromotedInADrillDeposesNoSource() {
+    sites.deployment.history.quorumOverridden = true;
+    sites.siteC.membershipChanged = true;
+    sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
+    sites.forcePromotion(sites.siteC, 0);
+    int drillWrite = sites.writeKey(sites.siteC, key);
+
+    assertThat(awaitFailure(sites.siteA, site -> addSiteC(site, /* force= */ false)))
+        .hasMessageContaining("`sink add site-c --force`");
+    sites.runForSeconds(10);
+    assertThat(sites.getStatus(sites.siteB).epoch()).isOne();
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteC).member()).isFalse();
+
+    sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ true));
+    sites.waitUntil(() -> sites.getSinkStatus(sites.siteA, sites.siteC).member());
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+    assertThat(sites.listLostWrites(sites.siteC)).containsExactly(drillWrite);
+    assertThat(sites.getStatus(sites.siteA).role()).isEqualTo(SiteStatus.Role.SOURCE);
+  }
+
+  @Test
+  void removalWithoutAMajorityBlocksTheNextUnlessItIsForced() {
+    sites.deployment.history.quorumOverridden = true;
+    sites.isolateAllSites();
+
+    assertThat(awaitFailure(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name)))
+        .hasMessageContaining("no majority of [site-a, site-b] has stored its removal");
+    assertThat(awaitFailure(sites.siteA, site -> site.getMembership().removeSink(sites.siteB.name)))
+        .hasMessageContaining("--force");
+    assertThat(sites.getStatus(sites.siteA).sinks())
+        .extracting(SiteStatus.Sink::name)
+        .containsExactly("site-b");
+
+    assertThat(
+            sites
+                .runCommand(
+                    sites.siteA, site -> site.getMembership().removeSink(sites.siteB.name, true))
+                .sinks())
+        .isEmpty();
+  }
+
+  private CompletableFuture<?> addSiteC(SiteOperations operations, boolean force) {
+    List<Address> addresses =
+        sites.siteC.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
+    return operations.getMembership().addSink(sites.siteC.name, addresses, force);
+  }
+
+  private void assertLearner(Site source, Site learner, Command expectedCommand) {
+    WaitCause waitCause = sites.getStatus(learner).waiting();
+
+    assertThat(waitCause).isNotNull();
+    assertThat(waitCause.requiredCommand()).isEqualTo(expectedCommand);
+    assertThat(sites.getSinkStatus(source, learner).waiting()).isEqualTo(waitCause);
+    assertThat(sites.tryOperation(sites.findLeader(learner), Kind.READ, key).succeeded).isFalse();
+  }
+
+  private <T> Throwable awaitFailure(
+      Site site, Function<SiteOperations, CompletableFuture<T>> command) {
+    CompletableFuture<T> result = sites.deployment.operator.submitCommand(site, command);
+    sites.waitUntil(result::isDone);
+    assertThat(result).isCompletedExceptionally();
+    return result.exceptionNow();
+  }
+}
