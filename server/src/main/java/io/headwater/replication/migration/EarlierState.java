@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
+import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
@@ -39,6 +40,7 @@ final class EarlierState {
   private boolean seeded;
   private boolean entriesLost;
   private boolean restorePending;
+  private boolean adoptingExclusively;
   private boolean handedOver;
   private boolean hadOwnEpochs;
   private long agreementMillis;
@@ -69,11 +71,59 @@ final class EarlierState {
     return state;
   }
 
+  /** Derives what depends on {@code partition}, and returns that in the current form. */
+  PartitionState convertPartition(PartitionState partition) {
+    boolean source =
+        state.takeover.isOwnEpoch(state.epoch)
+            && (partition.role() == Role.SOURCE || adoptingExclusively);
+    if (source && restorePending) {
+      return withdrawRestoredEpoch(partition);
+    }
+    PartitionState converted =
+        source && adoptingExclusively
+            ? partition.withRole(Role.SOURCE, partition.position())
+            : partition;
+    convertGroups(converted);
+    return converted;
+  }
+
   /**
-   * Derives the groups' positions. Earlier releases repaired a group in place, so one with a gap
-   * may hold any change through the stream position.
+   * A restored source that awaited its sinks has served nothing. Its epoch must not outrank their
+   * newer data, so it becomes a learner at the backup's position, and is inexact if it has adopted
+   * a change.
    */
-  void convertGroups(PartitionState partition) {
+  private PartitionState withdrawRestoredEpoch(PartitionState partition) {
+    long ownEpoch = state.takeover.ownEpochs.getFirst();
+    HistoryPosition fork =
+        Objects.requireNonNull(state.history.findFirstBranch(ownEpoch)).forks().getValue(0);
+    state.history =
+        new History(
+            state.history.createdMillis(),
+            state.history.branches().stream().filter(branch -> branch.epoch() < ownEpoch).toList(),
+            state.history.periods().stream()
+                .filter(period -> period.epoch() < ownEpoch)
+                .map(
+                    period ->
+                        SourcePeriod.createOpen(
+                            period.epoch(), period.sourceSite(), period.startMillis()))
+                .toList());
+    state.coverage.openGap(LeafRange.ALL, fork.version());
+    boolean inexact = partition.position().sequence() != fork.getSequence();
+    state.groups =
+        SlotGroupMap.createUniform(
+            new GroupState(
+                inexact ? fork : null, null, inexact, HistoryPosition.ZERO, tombstoneHorizon));
+    state.sink.sourceTime = new SourceTime(fork.getEpoch(), lossStartMillis, 0);
+    state.takeover.ownEpochs.clear();
+    state.source.clearSinks();
+    return partition.withRole(Role.REJOINING, fork.version());
+  }
+
+  /**
+   * Earlier releases repaired a group in place, so one with a gap may hold any change through the
+   * stream position.
+   */
+  private void convertGroups(PartitionState partition) {
     state.groups =
         SlotGroupMap.computeValues(
             slotGroup -> {
@@ -147,7 +197,8 @@ final class EarlierState {
         reader.readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)));
     state.source.changeIndex = IndexExtent.readFrom(reader);
     state.incidents = Incidents.readFrom(reader, formatVersion);
-    if (reader.readBoolean()) {
+    adoptingExclusively = reader.readBoolean();
+    if (adoptingExclusively) {
       String offeringSink = reader.readString();
       skipOfferBasis();
       state.tableMigration = new TableMigration(offeringSink, reader.readVarintAsInt());

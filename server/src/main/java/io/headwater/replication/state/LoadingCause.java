@@ -52,7 +52,7 @@ public enum LoadingCause {
       return RESTORING;
     }
     if (localEpoch) {
-      if (durable.restoreId != 0 && directive.sourceSinceEpoch() == Epochs.NONE) {
+      if (durable.restoreId != 0 && durable.sink.runId == 0) {
         return AWAITING_FORK;
       }
       return directive.epoch() == Epochs.NONE ? NOT_CREATED : DATA_LOST;

@@ -59,7 +59,7 @@ public final class ReplicationState {
   /**
    * The state of the conversion of tables.
    *
-   * @param offeringSink the sink of whose offered changes some slots may be written in part, or
+   * @param offeringSink the sink whose offered changes of {@code slot} were written in part, or
    *     empty
    */
   public record TableMigration(String offeringSink, int slot) {}
