@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "lost-writes",
-    description = "Resolves what a takeover left at a site: lost writes and conflicts.",
+    description = "Resolves the writes of a site that a promotion has lost.",
     subcommands = {
       LostWritesCommand.ListWrites.class,
       LostWritesCommand.ApplyWrites.class,
@@ -53,11 +53,23 @@ final class LostWritesCommand {
     }
   }
 
+  /** A command that can run on the list of a site that has not finished rejoining. */
+  abstract static class PartialCommand extends SelectingCommand {
+    @Option(
+        names = "--partial",
+        description = "Accept a list without the keys that no source has repaired here yet.")
+    boolean partial;
+
+    final ObjectNode createPartialSelection() {
+      return createSelection().put("partial", partial);
+    }
+  }
+
   @Command(
       name = "list",
       description = "Lists the keys of lost writes and conflicts by group; --json adds values.")
-  static final class ListWrites extends SelectingCommand {
-    private static final String ROW_FORMAT = "%-8s %-5s %-18s %-7s %-10s %s%n";
+  static final class ListWrites extends PartialCommand {
+    private static final String ROW_FORMAT = "%-11s %-5s %-18s %-7s %-10s %s%n";
 
     private boolean headerPrinted;
 
@@ -79,7 +91,7 @@ final class LostWritesCommand {
     /** Prints each page as it arrives, because the whole list can exceed the memory. */
     private long printWrites(PrintWriter output, boolean conflicts, String jsonPrefix)
         throws IOException {
-      ObjectNode options = createSelection().put("conflicts", conflicts);
+      ObjectNode options = createPartialSelection().put("conflicts", conflicts);
       JsonNode page = runOperation("/v1/lost-writes/list", options);
       output.print(json ? jsonPrefix : "");
       long count = 0;
@@ -104,14 +116,20 @@ final class LostWritesCommand {
               : ROW_FORMAT.formatted("KIND", "EPOCH", "GROUP", "TYPE", "STATE", "KEY");
       headerPrinted = true;
       String type = write.path("type").asText();
-      String keptState = conflict ? "replaced" : "-";
+      String kind = write.path("quarantined").asBoolean() ? "quarantined" : "lost";
+      String state = conflict ? "replaced" : "-";
+      if (write.path("uncertain").asBoolean()) {
+        state = "uncertain";
+      } else if (write.path("superseded").asBoolean()) {
+        state = "superseded";
+      }
       return header
           + ROW_FORMAT.formatted(
-              conflict ? "conflict" : "lost",
+              conflict ? "conflict" : kind,
               write.path("epoch").asText(),
               write.path("group").asText(),
               type.equals("none") ? "deleted" : type,
-              write.path("superseded").asBoolean() ? "superseded" : keptState,
+              state,
               write.path("key").asText());
     }
   }
@@ -120,7 +138,7 @@ final class LostWritesCommand {
       name = "apply",
       description = {
         "Repeats each group of lost writes at the current source, whole or not at all.",
-        "Without --epoch it selects only this site's last period as the source."
+        "Without --epoch it selects only the last incident, and those with quarantined keys."
       })
   static final class ApplyWrites extends SelectingCommand {
     @Option(names = "--yes", description = "Confirm the writes to the current source.")
@@ -136,6 +154,16 @@ final class LostWritesCommand {
               "/v1/lost-writes/apply",
               createSelection().put("yes", confirmed).put("overwrite", overwrite));
       printResult(result, ApplyWrites::formatResult);
+      long preUpgradeCount = result.path("pre_upgrade_count").asLong();
+      if (preUpgradeCount > 0) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                Locale.ROOT,
+                "Warning: %,d applied keys were lost before an upgrade. Earlier releases did not record every FLUSHALL, write that changed no byte or purged delete, so check these keys.%n",
+                preUpgradeCount)
+            .flush();
+      }
       return result.path("conflict_count").asLong() + result.path("refused_count").asLong() > 0
           ? ExitCode.SOFTWARE
           : checkSelection(result.path("applied_count").asLong());
@@ -147,7 +175,7 @@ final class LostWritesCommand {
               result.path("conflict_count"), "a key of their group may have changed since")
           + formatKeptCount(
               result.path("refused_count"),
-              "their group exceeds the limits of one write or may lack a purged delete")
+              "they are uncertain, or their group is too large or may lack a purged delete")
           + formatKeptCount(
               result.path("unselected_count"),
               "they were not selected (earlier incidents need --epoch)");
@@ -163,26 +191,35 @@ final class LostWritesCommand {
 
   @Command(
       name = "discard",
-      description = "Forgets what 'list' shows with the same options. It changes no key.")
-  static final class DiscardWrites extends SelectingCommand {
+      description = "Forgets what 'list' shows with the same options, and ends its quarantine.")
+  static final class DiscardWrites extends PartialCommand {
     @Option(names = "--yes", description = "Confirm that the listed values are not needed.")
     boolean confirmed;
 
     @Override
     public Integer call() throws IOException {
       JsonNode result =
-          runOperation("/v1/lost-writes/discard", createSelection().put("yes", confirmed));
+          runOperation("/v1/lost-writes/discard", createPartialSelection().put("yes", confirmed));
       long lostWriteCount = result.path("lost_write_count").asLong();
       long conflictCount = result.path("conflict_count").asLong();
+      long unknownOutcomeCount = result.path("unknown_outcome_count").asLong();
+      String unknownOutcomes =
+          unknownOutcomeCount == 0
+              ? ""
+              : String.format(
+                  Locale.ROOT,
+                  "%nAlso discarded, but perhaps at the source after an interrupted apply: %,d.",
+                  unknownOutcomeCount);
       printResult(
           result,
           _ ->
               String.format(
                   Locale.ROOT,
-                  "Discarded lost writes: %,d. Discarded keys in conflicts: %,d.",
+                  "Discarded lost writes: %,d. Discarded keys in conflicts: %,d.%s",
                   lostWriteCount,
-                  conflictCount));
-      return checkSelection(lostWriteCount + conflictCount);
+                  conflictCount,
+                  unknownOutcomes));
+      return checkSelection(lostWriteCount + conflictCount + unknownOutcomeCount);
     }
   }
 }

@@ -39,6 +39,8 @@ final class StatusFormatter {
     }
     text.append(formatUnresolvedKeys(status, "lost_write_count", "lost writes"));
     text.append(formatUnresolvedKeys(status, "conflict_count", "conflicts"));
+    text.append(
+        formatUnresolvedKeys(status, "quarantined_key_count", "lost writes that reads refuse"));
     for (JsonNode outage : status.path("outages")) {
       text.append(
           "%d partitions answer no client: %s.\n"

@@ -216,7 +216,7 @@ final class AdminApi {
   private void addLostWriteOperations(LostWriteOperations operations) {
     addOperation(
         "/v1/lost-writes/list",
-        List.of("conflicts", "epoch", "keys", "cursor"),
+        List.of("conflicts", "epoch", "keys", "partial", "cursor"),
         options ->
             operations
                 .listWrites(
@@ -235,7 +235,7 @@ final class AdminApi {
         });
     addOperation(
         "/v1/lost-writes/discard",
-        List.of("yes", "epoch", "keys"),
+        List.of("yes", "epoch", "keys", "partial"),
         options -> {
           options.requireConfirmation("discarded lost writes and conflicts cannot be recovered");
           return operations.discardWrites(options.getWriteSelection());

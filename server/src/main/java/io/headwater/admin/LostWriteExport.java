@@ -30,6 +30,8 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
       int epoch,
       String group,
       boolean superseded,
+      boolean quarantined,
+      boolean uncertain,
       String type,
       @Nullable Instant expiresAt,
       List<byte[]> elementsBase64) {}
@@ -65,6 +67,8 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
         write.epoch(),
         write.group(),
         write.superseded(),
+        write.quarantined(),
+        write.uncertain(),
         contents.type(),
         expiryMillis == Records.NO_EXPIRY ? null : Instant.ofEpochMilli(expiryMillis),
         contents.elements());

@@ -152,6 +152,11 @@ final class MetricsExporter {
         labels,
         (double) status.unresolvedWrites().conflictCount());
     samples.addGauge(
+        "quarantined_keys",
+        "Keys whose reads get DIVERGED; a source includes its sinks",
+        labels,
+        (double) status.unresolvedWrites().quarantinedKeyCount());
+    samples.addGauge(
         "unavailable_partitions",
         "Partitions whose leader did not answer",
         labels,

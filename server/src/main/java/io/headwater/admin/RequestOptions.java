@@ -135,7 +135,8 @@ final class RequestOptions {
       throw createError("epoch=%d; expected at least 1".formatted(epoch));
     }
     List<String> keys = options.hasNonNull("keys") ? requireStrings("keys") : List.of();
-    return new WriteSelection(epoch, keys.stream().map(LostWriteExport::parseKey).toList());
+    return new WriteSelection(
+        epoch, keys.stream().map(LostWriteExport::parseKey).toList(), getFlag("partial"));
   }
 
   /** Throws unless the caller has confirmed the {@code consequence} of the operation. */

@@ -29,6 +29,7 @@ public interface DivergenceHook {
    *
    * @param replaced the state that was published before the repair
    * @param current the state after the repair, or after later changes of the stream
+   * @param verdict {@link Verdict#LIST} if an earlier divergence has quarantined the key already
    */
   void listKey(Key key, @Nullable KeyState replaced, @Nullable KeyState current, Verdict verdict);
 }

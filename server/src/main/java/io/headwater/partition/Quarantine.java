@@ -74,10 +74,13 @@ public final class Quarantine {
                     .withQuarantinedKeyCounts(GroupCounts.ZERO)));
   }
 
-  static void addKey(Leader leader, Key key) {
-    if (!hasRow(leader::findRow, leader.getState(), key)) {
+  /** Returns false if {@code key} is quarantined already. */
+  static boolean addKey(Leader leader, Key key) {
+    boolean added = !hasRow(leader::findRow, leader.getState(), key);
+    if (added) {
       changeRow(leader, key, NO_BYTES);
     }
+    return added;
   }
 
   private static boolean containsKey(

@@ -189,11 +189,9 @@ public final class RepairFinisher {
 
   private void listKey(
       Key key, @Nullable KeyState replaced, @Nullable KeyState current, Verdict verdict) {
-    if (verdict == Verdict.QUARANTINE) {
-      Quarantine.addKey(leader, key);
-    }
     if (verdict != Verdict.NONE) {
-      hook.listKey(key, replaced, current, verdict);
+      boolean quarantined = verdict == Verdict.QUARANTINE && Quarantine.addKey(leader, key);
+      hook.listKey(key, replaced, current, quarantined ? verdict : Verdict.LIST);
     }
   }
 

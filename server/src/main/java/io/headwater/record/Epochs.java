@@ -43,11 +43,6 @@ public final class Epochs {
     return ((number + 1L) << IDENTIFIER_BITS) - 1;
   }
 
-  /** Returns whether the two epochs differ at most in their numbers. */
-  public static boolean hasSameIdentifier(long epoch, long otherEpoch) {
-    return getIdentifier(epoch) == getIdentifier(otherEpoch);
-  }
-
   /** Returns the number that operators see: 1 for the first epoch of a deployment. */
   public static int getNumber(long epoch) {
     return (int) (epoch >>> IDENTIFIER_BITS);

@@ -1,10 +1,10 @@
 package io.headwater.replication;
 
+import io.headwater.link.Packet;
 import io.headwater.record.Epochs;
 import io.headwater.record.SlotGroups;
 import io.headwater.replication.lostwrites.LostWriteExporter;
-import io.headwater.replication.protocol.History;
-import io.headwater.replication.state.HeldGroup;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.stream.GroupRepairs;
@@ -12,9 +12,10 @@ import io.headwater.replication.takeover.DonorSelection;
 import io.headwater.replication.takeover.ForkProgress;
 import io.headwater.replication.takeover.PartitionAnswer;
 import io.headwater.replication.takeover.PromotionRequest;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class CandidateRole implements SiteRole {
   private final LeaderContext context;
   private final GroupRepairs repairs;
   private @Nullable Plan plan;
+  private CandidateCatchUp catchUp;
 
   /** Whether the groups are prepared for the forks of {@link #plan}. */
   private boolean prepared;
@@ -38,6 +40,7 @@ final class CandidateRole implements SiteRole {
   CandidateRole(LeaderContext context) {
     this.context = context;
     this.repairs = new GroupRepairs(context);
+    this.catchUp = new CandidateCatchUp(context, List.of());
   }
 
   /** Chooses the donors again. A catch-up continues if they are the same. */
@@ -69,10 +72,12 @@ final class CandidateRole implements SiteRole {
         || !plan.choice.copies().equals(choice.copies())) {
       stopRole();
       prepared = false;
+      catchUp = new CandidateCatchUp(context, choice.copies());
     }
     plan = new Plan(request, answers, choice);
     runTick();
-    return new ForkProgress(false, describeWait(choice));
+    return new ForkProgress(
+        false, Objects.requireNonNullElse(catchUp.describeWait(), "its fork is being committed"));
   }
 
   /** Returns the plan once every slot group is at its fork, published or held; otherwise null. */
@@ -80,7 +85,7 @@ final class CandidateRole implements SiteRole {
     return plan != null
             && prepared
             && repairs.isSettled()
-            && findMissingGroups(plan.choice) == SlotGroups.NONE
+            && catchUp.findMissingGroups() == SlotGroups.NONE
         ? plan
         : null;
   }
@@ -92,10 +97,19 @@ final class CandidateRole implements SiteRole {
       prepared = true;
       prepareGroups(plan.choice);
     }
+    if (prepared) {
+      catchUp.runTick();
+    }
   }
 
   @Override
-  public void stopRole() {}
+  public void stopRole() {
+    catchUp.closeSession();
+  }
+
+  void receiveMessage(String remoteSite, Packet packet, SourceMessage message) {
+    catchUp.receiveMessage(remoteSite, packet, message);
+  }
 
   /**
    * Keeps only the held groups of {@code choice}, and finds where the others diverge from their
@@ -106,8 +120,7 @@ final class CandidateRole implements SiteRole {
         choice.copies().stream()
             .mapToLong(DonorSelection.Copy::slotGroups)
             .reduce(SlotGroups.NONE, (first, second) -> first | second);
-    repairs.discardChanges(~copiedGroups | findMissingGroups(choice));
-    History ownHistory = context.state().history;
+    repairs.discardChanges(~copiedGroups | catchUp.findMissingGroups());
     context
         .getPositions()
         .followLineages(
@@ -116,34 +129,7 @@ final class CandidateRole implements SiteRole {
                 SlotGroups.containsGroup(copiedGroups, slotGroup)
                     ? choice.forks().getValue(slotGroup)
                     : context.getPositions().getPosition(slotGroup));
-    LostWriteExporter.beginExport(context, ownHistory);
+    LostWriteExporter.beginExport(context);
     context.commitState(() -> {});
-  }
-
-  private long findMissingGroups(DonorSelection.Choice choice) {
-    long missingGroups = SlotGroups.NONE;
-    for (DonorSelection.Copy copy : choice.copies()) {
-      for (int slotGroup : SlotGroups.listGroups(copy.slotGroups())) {
-        HeldGroup held = repairs.findHeldGroup(slotGroup);
-        if (held == null || !held.position().equals(copy.position().version())) {
-          missingGroups |= SlotGroups.createMask(slotGroup);
-        }
-      }
-    }
-    return missingGroups;
-  }
-
-  private String describeWait(DonorSelection.Choice choice) {
-    long missingGroups = findMissingGroups(choice);
-    return missingGroups == SlotGroups.NONE
-        ? "its fork is being committed"
-        : "it is copying %d slot groups from %s"
-            .formatted(
-                Long.bitCount(missingGroups),
-                choice.copies().stream()
-                    .filter(copy -> (copy.slotGroups() & missingGroups) != SlotGroups.NONE)
-                    .map(DonorSelection.Copy::donorSite)
-                    .distinct()
-                    .collect(Collectors.joining(" and ")));
   }
 }

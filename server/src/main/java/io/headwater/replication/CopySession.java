@@ -73,7 +73,9 @@ final class CopySession implements InboundPipeline.Handler {
 
   @Override
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
-    return () -> new SinkMessage.Ack(endOffset, position, Version.ZERO, 0, false, 0, 0, false);
+    return () ->
+        new SinkMessage.Ack(
+            endOffset, position, Version.ZERO, 0, false, SinkMessage.LostWriteReport.NONE);
   }
 
   @Override

@@ -109,10 +109,9 @@ final class InboundHandshake {
     if (reset) {
       discardData(open);
     } else {
-      History ownHistory = state.history;
       History merged = mergeHistory(open.history());
       context.getPositions().followLineages(merged, _ -> merged.getHead());
-      LostWriteExporter.beginExport(context, ownHistory);
+      LostWriteExporter.beginExport(context);
     }
     hello.openStartGap(state.coverage, start.position());
     state.sink.runId = start.runId();
@@ -129,7 +128,7 @@ final class InboundHandshake {
   private void discardData(SourceMessage.Open resettingOpen) {
     new GroupRepairs(context).discardChanges();
     Quarantine.releaseAllKeys(context.leader());
-    state.incidents.closeCurrentIncident();
+    state.incidents.forgetQuarantinedKeys();
     state.discardPositions();
     state.history = resettingOpen.history();
     state.sink.resetId = resettingOpen.resetId();

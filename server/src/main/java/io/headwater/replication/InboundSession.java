@@ -115,7 +115,7 @@ final class InboundSession implements InboundPipeline.Handler {
       }
       case SourceMessage.Stream stream -> {
         if (handshake.isStarted()) {
-          groups.finishExport();
+          groups.finishRejoining();
         }
         return streamReceiver.evaluateStream(stream, statements);
       }
@@ -135,15 +135,11 @@ final class InboundSession implements InboundPipeline.Handler {
 
   @Override
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
-    return streamReceiver.prepareAck(endOffset, this::needsTombstones);
+    return streamReceiver.prepareAck(endOffset);
   }
 
   @Override
   public void onReset() {
     role.closeSession();
-  }
-
-  private boolean needsTombstones() {
-    return !handshake.isStarted() || context.state().incidents.needsTombstones();
   }
 }

@@ -1,26 +1,31 @@
 package io.headwater.replication;
 
+import io.headwater.partition.Role;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.lostwrites.LostWriteDiscard;
+import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.LostWriteMigration;
+import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
+import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.storage.PartitionView;
-import io.headwater.storage.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,19 +38,26 @@ final class LostWriteRequests {
   private static final int MAX_PAGE_WRITE_COUNT = 1000;
   private static final long MAX_PAGE_BYTES = 1 << 20;
 
-  private record CountedGroups(Groups groups, long rowCount) {}
-
   private final LeaderContext context;
   private final Incidents incidents;
   private final Deque<Runnable> waitingRequests = new ArrayDeque<>();
   private final Supplier<@Nullable InboundSession> currentSession;
+  private final BooleanSupplier acceptingWrites;
   private @Nullable LostWriteRestore restore;
+
+  /** That of {@link #restore}, if this site is the source. */
+  private @Nullable SessionScope localScope;
+
   private boolean preparing;
 
   /** The last apply or discard. Only one runs at a time. */
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
-  LostWriteRequests(LeaderContext context, Supplier<@Nullable InboundSession> currentSession) {
+  LostWriteRequests(
+      LeaderContext context,
+      Supplier<@Nullable InboundSession> currentSession,
+      BooleanSupplier acceptingWrites) {
+    this.acceptingWrites = acceptingWrites;
     this.currentSession = currentSession;
     this.context = context;
     this.incidents = context.state().incidents;
@@ -53,6 +65,7 @@ final class LostWriteRequests {
 
   void runTick() {
     prepareTable();
+    LostWriteExporter.finishExport(context);
     resumeRestore();
   }
 
@@ -62,11 +75,32 @@ final class LostWriteRequests {
     }
     InboundSession session = currentSession.get();
     boolean sourceLive = session != null && session.getLiveness().isLive();
-    restore.checkProgress(sourceLive);
+    restore.checkProgress(sourceLive || isSource());
     if (restore.isDone()) {
       restore = null;
-    } else if (session != null && sourceLive && restore.needsSession()) {
+      closeLocalScope();
+    } else if (restore.needsSession() && isSource()) {
+      closeLocalScope();
+      localScope = new SessionScope(context);
+      restore.attachLocalSource(
+          LostWriteReceiver.createLocal(context), acceptingWrites, localScope);
+    } else if (restore.needsSession() && session != null && sourceLive) {
       session.attachRestore(restore);
+    }
+  }
+
+  private void closeLocalScope() {
+    if (localScope != null) {
+      localScope.closeScope();
+      localScope = null;
+      LostWriteReceiver.createLocal(context).releaseLocalRows();
+    }
+  }
+
+  /** Releases the memory of a running apply. */
+  void stopRequests() {
+    if (localScope != null) {
+      localScope.closeScope();
     }
   }
 
@@ -98,11 +132,12 @@ final class LostWriteRequests {
     submitRequest(
         result,
         () -> {
-          if (kind == UnresolvedWrite.Kind.LOST && hasUnexportedWrites()) {
-            throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+          if (kind == UnresolvedWrite.Kind.LOST) {
+            requireCompleteList(selection);
           }
           List<Groups> selected = selectIncidents(selection, incident -> incident.kind == kind);
-          readGroups(
+          UnresolvedWriteTable.readGroups(
+              context,
               selected,
               selection,
               (view, groups) -> readPage(view, groups, cursor),
@@ -111,12 +146,9 @@ final class LostWriteRequests {
   }
 
   /** See {@link ReplicationControl#checkLostWriteChange}. */
-  void checkChange(CompletableFuture<Boolean> result) {
-    beginChange(result);
-    requireRejoined();
-    if (hasUnexportedWrites()) {
-      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
-    }
+  void checkChange(WriteSelection selection, CompletableFuture<Boolean> result) {
+    requireNoChange();
+    requireCompleteList(selection);
     InboundSession session = currentSession.get();
     if (session != null && session.getLiveness().isLive() && session.isAwaitingRestoreReply()) {
       throw new RequestRefusedException("the source has not answered an interrupted apply yet");
@@ -125,24 +157,34 @@ final class LostWriteRequests {
   }
 
   void applyWrites(
-      WriteSelection selection, boolean overwrite, CompletableFuture<ApplyResult> result) {
+      long commandId,
+      WriteSelection selection,
+      boolean overwrite,
+      CompletableFuture<ApplyResult> result) {
     beginChange(result);
     submitRequest(
         result,
         () -> {
-          requireRejoined();
-          requireSink();
+          requireCompleteList(selection);
           long epoch = context.state().epoch;
           List<Groups> selected =
               selectIncidents(selection, incident -> isApplicable(incident, selection));
-          readGroups(
+          UnresolvedWriteTable.readGroups(
+              context,
               selected,
               selection,
               (_, groups) -> groups,
               groups -> {
+                closeLocalScope();
                 restore =
                     new LostWriteRestore(
-                        context, epoch, groups, selection.keys().isEmpty(), overwrite, result);
+                        context,
+                        commandId,
+                        epoch,
+                        groups,
+                        selection.keys().isEmpty(),
+                        overwrite,
+                        result);
                 resumeRestore();
               });
         });
@@ -150,59 +192,19 @@ final class LostWriteRequests {
 
   private boolean isApplicable(Incident incident, WriteSelection selection) {
     return selection.epoch() == WriteSelection.NO_EPOCH
-        ? incidents.isCurrent(incident)
+        ? incidents.isSelectedByDefault(incident)
         : incident.kind == UnresolvedWrite.Kind.LOST;
   }
 
-  /** Deletes the selected groups in one log entry, so that a crash leaves no part of a group. */
-  void discardWrites(WriteSelection selection, CompletableFuture<UnresolvedWrite.Counts> result) {
+  void discardWrites(
+      long commandId, WriteSelection selection, CompletableFuture<DiscardResult> result) {
     beginChange(result);
-    tryDiscard(selection, result);
-  }
-
-  private void tryDiscard(
-      WriteSelection selection, CompletableFuture<UnresolvedWrite.Counts> result) {
-    UnresolvedWrite.Counts before = incidents.countWrites();
-    Consumer<List<CountedGroups>> onCounted =
-        counted -> {
-          // Rows are only added meanwhile, so equal counts mean that the read saw all of them.
-          if (before.equals(incidents.countWrites()) && incidents.export == null) {
-            deleteGroups(counted, result);
-          } else {
-            tryDiscard(selection, result);
-          }
-        };
-    Runnable request =
+    submitRequest(
+        result,
         () -> {
-          requireRejoined();
-          readGroups(
-              selectIncidents(selection, _ -> true),
-              selection,
-              LostWriteRequests::countRows,
-              onCounted);
-        };
-    context.leader().commitEntry(() -> submitRequest(result, request));
-  }
-
-  private static List<CountedGroups> countRows(PartitionView view, List<Groups> selected) {
-    return selected.stream()
-        .map(groups -> new CountedGroups(groups, groups.countRows(view)))
-        .toList();
-  }
-
-  private void deleteGroups(
-      List<CountedGroups> selected, CompletableFuture<UnresolvedWrite.Counts> result) {
-    UnresolvedWrite.Counts before = incidents.countWrites();
-    for (CountedGroups counted : selected) {
-      counted.groups.range().deleteRows(context.leader(), Table.UNRESOLVED_WRITES);
-      incidents.subtractWrites(counted.groups.kind(), counted.groups.epoch(), counted.rowCount);
-    }
-    UnresolvedWrite.Counts after = incidents.countWrites();
-    var deleted =
-        new UnresolvedWrite.Counts(
-            before.lostWriteCount() - after.lostWriteCount(),
-            before.conflictCount() - after.conflictCount());
-    context.commitState(() -> result.complete(deleted));
+          requireCompleteList(selection);
+          new LostWriteDiscard(context, commandId, selection, result).startDiscard();
+        });
   }
 
   private static WritePage readPage(PartitionView view, List<Groups> selected, byte[] cursor) {
@@ -233,29 +235,6 @@ final class LostWriteRequests {
         .toList();
   }
 
-  /**
-   * Runs {@code reader} in the background on the groups of {@code selected} that have a selected
-   * key.
-   */
-  private <T> void readGroups(
-      List<Groups> selected,
-      WriteSelection selection,
-      BiFunction<PartitionView, List<Groups>, T> reader,
-      Consumer<T> continuation) {
-    if (selected.isEmpty()) {
-      continuation.accept(reader.apply(context.getStore(), selected));
-    } else {
-      context
-          .leader()
-          .readInBackground(
-              0,
-              view ->
-                  reader.apply(
-                      view, UnresolvedWriteTable.selectGroups(view, selected, selection.keys())),
-              continuation);
-    }
-  }
-
   private void submitRequest(CompletableFuture<?> result, Runnable request) {
     waitingRequests.add(
         () -> {
@@ -269,32 +248,26 @@ final class LostWriteRequests {
   }
 
   private void beginChange(CompletableFuture<?> result) {
-    if (!lastChange.isDone()) {
-      throw new RequestRefusedException("lost writes are already being applied or discarded");
-    }
+    requireNoChange();
     lastChange = result;
   }
 
-  private void requireSink() {
-    if (context.state().sourceSite.equals(context.getConfig().siteName())) {
+  private void requireNoChange() {
+    if (!lastChange.isDone()) {
+      throw new RequestRefusedException("lost writes are already being applied or discarded");
+    }
+  }
+
+  private boolean isSource() {
+    return context.leader().getState().role() == Role.SOURCE;
+  }
+
+  /** A partial list still has whole groups, because it has only whole slot groups. */
+  private void requireCompleteList(WriteSelection selection) {
+    boolean listing = incidents.export != null && !new GroupRepairs(context).isSettled();
+    if (selection.partial() ? listing : LostWriteExporter.mayHaveUnlistedWrites(context)) {
       throw new RequestRefusedException(
-          "site %s is not a sink that is connected to its source"
-              .formatted(context.getConfig().siteName()));
-    }
-    if (!context.state().takeover.ownEpochs.isEmpty()) {
-      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
-    }
-  }
-
-  /** Returns whether this is a former source whose table may still lack some lost writes. */
-  private boolean hasUnexportedWrites() {
-    return !context.state().sourceSite.equals(context.getConfig().siteName())
-        && !context.state().takeover.ownEpochs.isEmpty();
-  }
-
-  private void requireRejoined() {
-    if (incidents.export != null) {
-      throw new RequestRefusedException(LostWriteRestore.NOT_REJOINED);
+          "this site has not finished rejoining its source; if no source can repair it, `list` and `discard` accept --partial");
     }
   }
 }

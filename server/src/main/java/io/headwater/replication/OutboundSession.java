@@ -7,7 +7,6 @@ import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.SourceTime;
-import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
@@ -182,17 +181,21 @@ final class OutboundSession {
       case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
       case SinkMessage.Hello received -> receiveHello(received);
       case SinkMessage.Ack ack -> receiveAck(ack);
-      case SinkMessage.CheckReply reply -> requirePhase(fullsync, message).receiveCheckReply(reply);
-      case SinkMessage.SketchReply reply ->
-          requirePhase(fullsync, message)
-              .receiveSketchReply(reply, Statements.getKeys(packet.statements()));
-      case SinkMessage.VersionReply reply ->
-          requirePhase(fullsync, message).receiveVersionReply(reply, packet.statements());
+      case SinkMessage.CheckReply _, SinkMessage.SketchReply _, SinkMessage.VersionReply _ ->
+          requirePhase(fullsync, message).receiveReply(message, packet.statements());
       case SinkMessage.Restore restore ->
           sink.getLostWriteReceiver()
               .applyGroups(
-                  sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);
+                  sink.isAcceptingWrites(), restore, packet.statements(), this::sendRestoreReply);
     }
+  }
+
+  /** The sink acts on {@code reply} once it has the applied writes, so they precede it. */
+  private void sendRestoreReply(SourceMessage.RestoreReply reply) {
+    if (stream != null) {
+      stream.sendStream(true);
+    }
+    window.sendMessage(reply);
   }
 
   private static <T> T requirePhase(@Nullable T phase, SinkMessage message) {

@@ -61,6 +61,8 @@ final class PacketDispatcher {
       case SourceMessage message -> {
         if (role.get() instanceof SinkRole sink) {
           sink.receiveMessage(remoteSite, packet, message);
+        } else if (role.get() instanceof CandidateRole candidate) {
+          candidate.receiveMessage(remoteSite, packet, message);
         } else {
           sendReply(remoteSite, packet, new SinkMessage.Reset());
         }
@@ -68,6 +70,8 @@ final class PacketDispatcher {
       case SinkMessage message -> {
         if (role.get() instanceof SourceRole source) {
           source.receiveMessage(remoteSite, packet, message);
+        } else if (role.get() instanceof SinkRole sink) {
+          sink.getFrozenSender().receiveMessage(remoteSite, packet, message);
         }
       }
     }

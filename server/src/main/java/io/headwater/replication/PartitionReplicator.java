@@ -78,7 +78,8 @@ final class PartitionReplicator implements LeaderListener {
     restore = new PartitionRestore(context);
     repairs = new GroupRepairs(context);
     repairFinisher = new RepairFinisher(leader, new DivergedKeys(context), context::commitState);
-    lostWrites = new LostWriteRequests(context, this::findInboundSession);
+    lostWrites =
+        new LostWriteRequests(context, this::findInboundSession, () -> getWriteFailure() == null);
     dispatcher = new PacketDispatcher(context, this::getRole);
     status = new StatusReporter(context, this::getRole, this);
     view = new LeaderView(context, this::getRole);
@@ -134,6 +135,7 @@ final class PartitionReplicator implements LeaderListener {
             request.completeExceptionally(
                 new ReplicationControl.NotLeaderException(context.getReplica().getPartition())));
     role.stopRole();
+    lostWrites.stopRequests();
     role = new PendingRole(PendingRole.Cause.EPOCH_CHANGE);
     onStopped.run();
     view.reportLeadershipLoss();

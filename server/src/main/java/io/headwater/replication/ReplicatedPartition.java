@@ -9,6 +9,7 @@ import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplicationStatus;
@@ -165,21 +166,23 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ApplyResult> applyLostWrites(
-      WriteSelection selection, boolean overwrite) {
+      long commandId, WriteSelection selection, boolean overwrite) {
     return submitRequest(
-        (leading, result) -> leading.getLostWrites().applyWrites(selection, overwrite, result));
+        (leading, result) ->
+            leading.getLostWrites().applyWrites(commandId, selection, overwrite, result));
   }
 
   @Override
-  public CompletableFuture<Boolean> checkLostWriteChange() {
-    return submitRequest((leading, result) -> leading.getLostWrites().checkChange(result));
+  public CompletableFuture<Boolean> checkLostWriteChange(WriteSelection selection) {
+    return submitRequest(
+        (leading, result) -> leading.getLostWrites().checkChange(selection, result));
   }
 
   @Override
-  public CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(
-      WriteSelection selection) {
+  public CompletableFuture<DiscardResult> discardUnresolvedWrites(
+      long commandId, WriteSelection selection) {
     return submitRequest(
-        (leading, result) -> leading.getLostWrites().discardWrites(selection, result));
+        (leading, result) -> leading.getLostWrites().discardWrites(commandId, selection, result));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -81,19 +82,21 @@ public interface ReplicationControl {
       UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor);
 
   /**
-   * At a former source, repeats each selected group of lost writes at the current source as one new
-   * write, and forgets those that were applied. A group with a key that has changed since is
-   * applied only if {@code overwrite} is set.
+   * Repeats each selected group of lost writes at the current source as one new write, and forgets
+   * those that were applied. A group with a key that has changed since is applied only if {@code
+   * overwrite} is set. The result includes what earlier leaders have done for {@code commandId}.
    */
-  CompletableFuture<ApplyResult> applyLostWrites(WriteSelection selection, boolean overwrite);
+  CompletableFuture<ApplyResult> applyLostWrites(
+      long commandId, WriteSelection selection, boolean overwrite);
 
   /**
    * Fails during a rejoin, an apply or a discard, which make the partition refuse both commands.
    */
-  CompletableFuture<Boolean> checkLostWriteChange();
+  CompletableFuture<Boolean> checkLostWriteChange(WriteSelection selection);
 
-  /** Forgets the selected lost writes and conflicts, and returns their numbers. */
-  CompletableFuture<UnresolvedWrite.Counts> discardUnresolvedWrites(WriteSelection selection);
+  /** Forgets the selected lost writes and conflicts, and releases their keys from quarantine. */
+  CompletableFuture<DiscardResult> discardUnresolvedWrites(
+      long commandId, WriteSelection selection);
 
   /** Compares the hash trees after this call, repairs all differences, and completes then. */
   CompletableFuture<FullsyncResult> runFullsync(String sink);

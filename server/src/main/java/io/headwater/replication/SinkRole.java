@@ -33,6 +33,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private final LeaderContext context;
   private final TombstonePurger purger;
   private final SessionContinuity continuity;
+  private final FrozenSender frozenSender;
   private @Nullable InboundSession session;
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
@@ -43,6 +44,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
 
   SinkRole(LeaderContext context) {
     this.context = context;
+    this.frozenSender = new FrozenSender(context);
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
@@ -78,6 +80,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     if (state.epoch == state.history.getLastEpoch()) {
       purgeTombstones();
     }
+    frozenSender.runTick();
     if (session != null) {
       session.runTick();
     } else if (!resetSent && context.getDirective().findRemoteSite(state.sourceSite) != null) {
@@ -116,7 +119,12 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
 
   @Override
   public void stopRole() {
+    frozenSender.stopSending();
     closeSession();
+  }
+
+  FrozenSender getFrozenSender() {
+    return frozenSender;
   }
 
   @Nullable InboundSession getSession() {
@@ -124,6 +132,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   }
 
   void openSession(Packet packet, SourceMessage.Open open, boolean reset) {
+    frozenSender.stopSending();
     closeSession();
     session =
         new InboundSession(
@@ -207,6 +216,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     boolean hasGap =
         durable.coverage.hasGap()
             || durable.history.getLastEpoch() != durable.epoch
+            || durable.incidents.export != null
             || !context.getAppliedState().isSettled();
     if (session == null || !session.isReceiving()) {
       state = ReplicationStatus.State.DISCONNECTED;

@@ -85,6 +85,7 @@ final class SinkTracker implements SessionOwner {
   private long probeId;
 
   private @Nullable String refusal;
+  private boolean listing;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -314,7 +315,8 @@ final class SinkTracker implements SessionOwner {
   }
 
   void recordAck(SinkMessage.Ack ack) {
-    lostWriteReceiver.recordAck(ack);
+    lostWriteReceiver.recordReport(ack.lostWrites());
+    listing = ack.lostWrites().listing();
     refusal = null;
     record.streamPosition = Version.max(record.streamPosition, ack.position());
     checkForLostData(ack.completePosition());
@@ -486,6 +488,9 @@ final class SinkTracker implements SessionOwner {
     } else if (session.hasGap()) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
+    } else if (listing) {
+      state = ReplicationStatus.State.FULLSYNC;
+      cause = "it is listing its lost writes";
     } else if (record.learner) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = LoadingCause.AWAITING_ADMISSION.getDescription();
@@ -520,7 +525,8 @@ final class SinkTracker implements SessionOwner {
         record.overflowCount,
         record.fullsyncCount,
         record.fullsyncKeysSent,
-        new UnresolvedWrite.Counts(record.lostWriteCount, record.conflictCount));
+        new UnresolvedWrite.Counts(
+            record.lostWriteCount, record.conflictCount, record.quarantinedKeyCount));
   }
 
   boolean isStreamingIn(long sessionId) {

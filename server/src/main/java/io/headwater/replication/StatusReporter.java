@@ -92,7 +92,7 @@ final class StatusReporter {
         context.getStore().getKeyCount(),
         applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
         context.getStore().getTombstoneBytes(),
-        durable.incidents.countWrites(),
+        durable.incidents.countWrites(context.getAppliedState()),
         describeUpstream(durable),
         source == null ? List.of() : source.getSinkStatuses(),
         source == null

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.testing.ExpectedFailure;
@@ -25,7 +26,7 @@ class CancelledApplyTest {
     cancelApply(cancelAfterMillis);
 
     ApplyResult result =
-        sites.deployment.awaitResult(partition.applyLostWrites(WriteSelection.DEFAULT, false));
+        sites.deployment.awaitResult(partition.applyLostWrites(2, WriteSelection.DEFAULT, false));
 
     assertThat(sites.listGroups("a", UnresolvedWrite.Kind.LOST)).containsExactly("conflicting");
     assertThat(result.conflictCount()).isOne();
@@ -35,10 +36,14 @@ class CancelledApplyTest {
   void discardIsRefusedUntilTheSentPageIsAnswered() {
     cancelApply(20);
 
-    assertThatThrownBy(() -> sites.deployment.awaitResult(partition.checkLostWriteChange()))
+    assertThatThrownBy(
+            () ->
+                sites.deployment.awaitResult(
+                    partition.checkLostWriteChange(WriteSelection.DEFAULT)))
         .hasMessageContaining("interrupted apply");
     sites.runForSeconds(5);
-    assertThat(sites.deployment.awaitResult(partition.checkLostWriteChange())).isTrue();
+    assertThat(sites.deployment.awaitResult(partition.checkLostWriteChange(WriteSelection.DEFAULT)))
+        .isTrue();
   }
 
   @Test
@@ -48,10 +53,10 @@ class CancelledApplyTest {
     cancelApplyAfterOneSecond(/* overwrite= */ false);
     sites.cutSites("a");
 
-    long discardedCount = sites.discardWrites("a", WriteSelection.DEFAULT).lostWriteCount();
+    DiscardResult result = sites.discardWrites("a", WriteSelection.DEFAULT);
 
     assertThat(sites.readKeys("b", "key")).containsExactly("lost");
-    ExpectedFailure.assertStillFails(371, "but was: 1L", () -> assertThat(discardedCount).isZero());
+    assertThat(result).isEqualTo(new DiscardResult(0, 0, 1));
   }
 
   @ParameterizedTest
@@ -81,7 +86,7 @@ class CancelledApplyTest {
     loseWrite();
     sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(20), Duration.ZERO);
 
-    var result = partition.applyLostWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
+    var result = partition.applyLostWrites(1, WriteSelection.DEFAULT, /* overwrite= */ true);
     for (int writeCount = 0; !result.isDone(); writeCount++) {
       sites.writeKeys("b", "key=" + writeCount);
     }
@@ -97,7 +102,7 @@ class CancelledApplyTest {
   }
 
   private void cancelApplyAfterOneSecond(boolean overwrite) {
-    var cancelled = partition.applyLostWrites(WriteSelection.DEFAULT, overwrite);
+    var cancelled = partition.applyLostWrites(1, WriteSelection.DEFAULT, overwrite);
     sites.runForSeconds(1);
     assertThat(cancelled.cancel(false)).isTrue();
   }
@@ -110,7 +115,7 @@ class CancelledApplyTest {
     sites.promoteIsolatedSite("b");
     sites.writeKeys("b", "conflicting=newer");
     sites.healLinks("b");
-    var cancelled = partition.applyLostWrites(WriteSelection.DEFAULT, false);
+    var cancelled = partition.applyLostWrites(1, WriteSelection.DEFAULT, false);
     sites.deployment.simulator.runFor(Duration.ofMillis(cancelAfterMillis));
     assertThat(cancelled.cancel(false)).isTrue();
   }

@@ -3,9 +3,8 @@ package io.headwater.node;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.storage.Table;
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,9 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class DiscardCountTest {
   private record StartedDiscard(
-      CoreDeployment deployment,
-      List<String> followers,
-      CompletableFuture<UnresolvedWrite.Counts> result) {}
+      CoreDeployment deployment, List<String> followers, CompletableFuture<DiscardResult> result) {}
 
   private static final Duration COORDINATOR_LATENCY = Duration.ofMillis(20);
 
@@ -35,7 +32,7 @@ class DiscardCountTest {
     interrupted.followers.forEach(deployment::crashNode);
 
     long discardedCount = deployment.awaitResult(interrupted.result).lostWriteCount();
-    ExpectedFailure.assertStillFails(331, "but was: 0L", () -> assertThat(discardedCount).isOne());
+    assertThat(discardedCount).isOne();
   }
 
   /** The coordinator holds no replica, and the leader crashes between its commit and its reply. */

@@ -18,6 +18,7 @@ import io.headwater.record.Records;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.PartitionBackup;
@@ -249,7 +250,7 @@ final class TakeoverScript {
     return deployment.awaitResult(getLostWrites("a").applyWrites(selection, overwrite));
   }
 
-  UnresolvedWrite.Counts discardWrites(String site, WriteSelection selection) {
+  DiscardResult discardWrites(String site, WriteSelection selection) {
     return deployment.awaitResult(getLostWrites(site).discardWrites(selection));
   }
 

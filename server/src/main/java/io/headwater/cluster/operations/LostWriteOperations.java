@@ -7,11 +7,10 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
-import io.headwater.cluster.status.StatusCollector;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
-import io.headwater.replication.state.ReplicationStatus;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.util.HexFormat;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +34,25 @@ public final class LostWriteOperations {
 
   record ListRequest(UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {}
 
-  record ApplyRequest(WriteSelection selection, boolean overwrite) {}
+  record ApplyRequest(long commandId, WriteSelection selection, boolean overwrite) {}
+
+  record DiscardRequest(long commandId, WriteSelection selection) {}
 
   private static final Procedure<ListRequest, WritePage> LIST =
       new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
-  private static final Procedure<String, Boolean> CHECK_CHANGE =
-      new Procedure<>("check_lost_write_change", String.class, Boolean.class);
+  private static final Procedure<WriteSelection, Boolean> CHECK_CHANGE =
+      new Procedure<>("check_lost_write_change", WriteSelection.class, Boolean.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
       new Procedure<>(
           "apply_lost_write_groups",
           ApplyRequest.class,
           ApplyResult.class,
           Procedure.Effect.CANCELLABLE_MUTATION);
-  private static final Procedure<WriteSelection, UnresolvedWrite.Counts> DISCARD =
+  private static final Procedure<DiscardRequest, DiscardResult> DISCARD =
       new Procedure<>(
           "discard_unresolved_writes",
-          WriteSelection.class,
-          UnresolvedWrite.Counts.class,
+          DiscardRequest.class,
+          DiscardResult.class,
           Procedure.Effect.MUTATION);
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,5})-([0-9a-f]*)");
 
@@ -72,14 +74,20 @@ public final class LostWriteOperations {
                 .apply(partition)
                 .listUnresolvedWrites(request.kind, request.selection, request.cursor));
     server.registerProcedure(
-        CHECK_CHANGE, (partition, _) -> controls.apply(partition).checkLostWriteChange());
+        CHECK_CHANGE,
+        (partition, selection) -> controls.apply(partition).checkLostWriteChange(selection));
     server.registerProcedure(
         APPLY,
         (partition, request) ->
-            controls.apply(partition).applyLostWrites(request.selection, request.overwrite));
+            controls
+                .apply(partition)
+                .applyLostWrites(request.commandId, request.selection, request.overwrite));
     server.registerProcedure(
         DISCARD,
-        (partition, selection) -> controls.apply(partition).discardUnresolvedWrites(selection));
+        (partition, request) ->
+            controls
+                .apply(partition)
+                .discardUnresolvedWrites(request.commandId, request.selection));
   }
 
   /** Returns the page at {@code cursor}; null is the first. */
@@ -103,62 +111,37 @@ public final class LostWriteOperations {
 
   /** See {@link ReplicationControl#applyLostWrites}. */
   public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite) {
-    return countWrites()
-        .thenCompose(
-            initial ->
-                sumOverPartitions(
-                        APPLY, new ApplyRequest(selection, overwrite), ApplyResult::addResult)
-                    .thenApply(result -> result.withInitialCount(initial.lostWriteCount())));
+    return sumOverPartitions(
+        APPLY,
+        selection,
+        commandId -> new ApplyRequest(commandId, selection, overwrite),
+        ApplyResult::addResult);
   }
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */
-  public CompletableFuture<UnresolvedWrite.Counts> discardWrites(WriteSelection selection) {
-    return countWrites()
-        .thenCompose(
-            initial ->
-                sumOverPartitions(DISCARD, selection, UnresolvedWrite.Counts::addCounts)
-                    .thenCompose(reported -> countDiscardedWrites(initial, reported)));
+  public CompletableFuture<DiscardResult> discardWrites(WriteSelection selection) {
+    return sumOverPartitions(
+        DISCARD,
+        selection,
+        commandId -> new DiscardRequest(commandId, selection),
+        DiscardResult::addResult);
   }
 
-  /** The discard has succeeded, so a failed count yields {@code reported}. */
-  private CompletableFuture<UnresolvedWrite.Counts> countDiscardedWrites(
-      UnresolvedWrite.Counts initial, UnresolvedWrite.Counts reported) {
-    return countWrites()
-        .thenApply(
-            kept ->
-                new UnresolvedWrite.Counts(
-                    Math.max(
-                        reported.lostWriteCount(),
-                        initial.lostWriteCount() - kept.lostWriteCount()),
-                    Math.max(
-                        reported.conflictCount(), initial.conflictCount() - kept.conflictCount())))
-        .exceptionally(_ -> reported);
-  }
-
-  /** A call continues at a new leader, whose result omits what its predecessor has removed. */
-  private CompletableFuture<UnresolvedWrite.Counts> countWrites() {
-    return context.runOperation(
-        () ->
-            calls
-                .awaitLeaders(StatusCollector.GET_STATUS, "", getPartitions())
-                .thenApply(
-                    results ->
-                        results.requireAll().stream()
-                            .map(ReplicationStatus::unresolvedWrites)
-                            .reduce(
-                                UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts)));
-  }
-
-  /** Starts {@code procedure} only if no partition would refuse it now. */
+  /** Starts {@code procedure} only if no partition would refuse {@code selection} now. */
   private <A, R> CompletableFuture<R> sumOverPartitions(
-      Procedure<A, R> procedure, A argument, BinaryOperator<R> adder) {
+      Procedure<A, R> procedure,
+      WriteSelection selection,
+      LongFunction<A> requestFactory,
+      BinaryOperator<R> adder) {
     return context.runOperation(
-        () ->
-            calls
-                .awaitLeaders(CHECK_CHANGE, "", getPartitions())
-                .thenApply(CallResults::requireAll)
-                .thenCompose(_ -> calls.awaitLeaders(procedure, argument, getPartitions()))
-                .thenApply(results -> sumResults(results, adder)));
+        () -> {
+          A request = requestFactory.apply(context.random().nextLong());
+          return calls
+              .awaitLeaders(CHECK_CHANGE, selection, getPartitions())
+              .thenApply(CallResults::requireAll)
+              .thenCompose(_ -> calls.awaitLeaders(procedure, request, getPartitions()))
+              .thenApply(results -> sumResults(results, adder));
+        });
   }
 
   private static <R> R sumResults(CallResults<R> results, BinaryOperator<R> adder) {

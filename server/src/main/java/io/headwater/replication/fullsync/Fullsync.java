@@ -7,6 +7,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.DivergenceLog;
@@ -107,18 +108,17 @@ public final class Fullsync {
     }
   }
 
-  public void receiveCheckReply(SinkMessage.CheckReply reply) {
-    comparison.receiveReply(reply);
-    advanceFullsync();
-  }
-
-  public void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
-    repairs.receiveVersionReply(reply, records);
-    advanceFullsync();
-  }
-
-  public void receiveSketchReply(SinkMessage.SketchReply reply, List<Key> sinkKeys) {
-    sketches.receiveSketchReply(reply, sinkKeys);
+  /** Throws {@link MalformedDataException} unless {@code message} answers an open request. */
+  public void receiveReply(SinkMessage message, List<Statement> statements) {
+    switch (message) {
+      case SinkMessage.CheckReply reply -> comparison.receiveReply(reply);
+      case SinkMessage.VersionReply reply -> repairs.receiveVersionReply(reply, statements);
+      case SinkMessage.SketchReply reply ->
+          sketches.receiveSketchReply(reply, Statements.getKeys(statements));
+      default ->
+          throw new MalformedDataException(
+              message.getClass().getSimpleName() + " is no reply of a fullsync");
+    }
     advanceFullsync();
   }
 

@@ -22,13 +22,15 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the repairs of one chunk of keys, in the background.
  *
- * @param view the partition at {@code position}
+ * @param horizons by slot group, a position since which each key without a tombstone has been
+ *     absent
  * @param retained the retained snapshot, if there is one
  * @param transactional tells whether a key has changed in a transaction that the sink may lack
  */
@@ -36,7 +38,7 @@ record RepairReader(
     PartitionView view,
     @Nullable PartitionView retained,
     RepairCache cache,
-    Version position,
+    IntFunction<Version> horizons,
     Method method,
     boolean inflatedDeltasAllowed,
     Predicate<KeyMetadata> transactional) {
@@ -70,7 +72,8 @@ record RepairReader(
       if (metadata == null) {
         repairs.put(
             index,
-            Statements.createWhole(null, position, null, OptionalInt.empty(), null)
+            Statements.createWhole(
+                    null, horizons.apply(key.getSlotGroup()), null, OptionalInt.empty(), null)
                 .withTransactional(true));
       } else if (method != Method.DELTA_IF_CHANGED || !metadata.version().equals(held.version())) {
         recordBytes += metadata.recordBytes();

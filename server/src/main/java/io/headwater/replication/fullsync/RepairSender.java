@@ -8,6 +8,7 @@ import io.headwater.partition.RetainedSnapshot;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SlotGroupMap;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.SendWindow;
@@ -337,6 +338,10 @@ final class RepairSender {
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     List<Key> keys = getKeys(chunk);
     Version complete = chunk.range.getCompletePosition();
+    SlotGroupMap<Version> horizons =
+        SlotGroupMap.computeValues(
+            slotGroup ->
+                Version.min(context.getTombstoneHorizon(slotGroup), insertion.getPosition()));
     // A key that was re-created after the purge of its tombstone has lost its last transaction.
     boolean markersLost = context.getTombstoneHorizon().isAfter(complete);
     window
@@ -352,7 +357,7 @@ final class RepairSender {
                         view,
                         retained == null ? null : retained.getView(),
                         context.site().repairCache(),
-                        insertion.getPosition(),
+                        horizons::getValue,
                         chunk.method,
                         chunk.method == Method.DELTA_IF_CHANGED && stream.allowsInflatedDeltas(),
                         metadata -> markersLost || metadata.lastTransaction().isAfter(complete))

@@ -4,20 +4,21 @@ package io.headwater.replication.lostwrites;
  * What happened to a site's lost writes, in keys.
  *
  * @param conflictCount kept because a key of their group may have changed since
- * @param refusedCount kept because their group exceeds the limits of one write, or may be
- *     incomplete
+ * @param refusedCount kept because they are uncertain, or their group exceeds the limits of one
+ *     write or may be incomplete
  * @param unselectedCount kept because they were not selected
+ * @param preUpgradeCount the part of {@code appliedCount} from a takeover by an earlier release,
+ *     which may not have recorded all that the conflict check needs
  */
 public record ApplyResult(
-    long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
-  /** Counts as applied all of the {@code initialCount} lost writes that are no longer kept. */
-  public ApplyResult withInitialCount(long initialCount) {
-    long keptCount = conflictCount + refusedCount + unselectedCount;
-    return new ApplyResult(
-        Math.max(appliedCount, initialCount - keptCount),
-        conflictCount,
-        refusedCount,
-        unselectedCount);
+    long appliedCount,
+    long conflictCount,
+    long refusedCount,
+    long unselectedCount,
+    long preUpgradeCount) {
+  public ApplyResult(
+      long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
+    this(appliedCount, conflictCount, refusedCount, unselectedCount, 0);
   }
 
   public ApplyResult addResult(ApplyResult other) {
@@ -25,6 +26,7 @@ public record ApplyResult(
         appliedCount + other.appliedCount,
         conflictCount + other.conflictCount,
         refusedCount + other.refusedCount,
-        unselectedCount + other.unselectedCount);
+        unselectedCount + other.unselectedCount,
+        preUpgradeCount + other.preUpgradeCount);
   }
 }

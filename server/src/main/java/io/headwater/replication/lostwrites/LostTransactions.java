@@ -8,6 +8,7 @@ import io.headwater.partition.PartitionState;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
 import io.headwater.record.Version;
+import io.headwater.replication.state.ExportProgress;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RowRange;
 import io.headwater.storage.Table;
@@ -42,17 +43,25 @@ final class LostTransactions {
   private LostTransactions() {}
 
   /**
-   * Stores the groups of the transactions after {@code fork}, and returns them. Returns null if the
-   * queue lacks some of those changes or has too many.
+   * Stores the groups of the transactions that {@code progress} has lost, and returns them. Returns
+   * null if the queue lacks some of those changes or has too many.
    */
-  static @Nullable Long2LongMap computeGroups(LeaderContext context, Version fork) {
+  static @Nullable Long2LongMap computeGroups(LeaderContext context, ExportProgress progress) {
     var transactions = new LostTransactions();
     PartitionState applied = context.getAppliedState();
-    Version position = fork;
+    Version position =
+        progress
+            .listGroups()
+            .map(ExportProgress.DivergedGroup::fork)
+            .reduce(Version::min)
+            .orElseThrow();
+    if (applied.queueStart().position().isAfter(position)) {
+      return null;
+    }
     while (applied.position().isAfter(position)) {
       List<ChangeQueue.Row> rows = context.getReplica().getQueue().readRows(position, PAGE_BYTES);
       if (rows.isEmpty()
-          || !rows.getFirst().start().position().equals(position)
+          || rows.getFirst().start().position().sequence() != position.sequence()
           || applied.queueEndOffset() - rows.getFirst().start().byteOffset() > MAX_QUEUE_BYTES) {
         return null;
       }

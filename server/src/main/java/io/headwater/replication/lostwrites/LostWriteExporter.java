@@ -1,106 +1,108 @@
 package io.headwater.replication.lostwrites;
 
-import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
+import io.headwater.partition.PartitionState;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.ExportProgress;
-import io.headwater.replication.state.Incident;
+import io.headwater.replication.state.ExportProgress.DivergedGroup;
+import io.headwater.replication.state.GroupState;
+import io.headwater.replication.state.Incident.Grouping;
 import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.UnresolvedWrite;
-import java.util.List;
-import java.util.Objects;
+import io.headwater.replication.stream.GroupRepairs;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.jspecify.annotations.Nullable;
 
-/** Saves the unreplicated writes of a former source, each in the entry that overwrites it. */
+/**
+ * Begins and ends the period in which {@link DivergedKeys} lists the lost writes of a partition.
+ */
 public final class LostWriteExporter {
   private LostWriteExporter() {}
 
   /**
-   * Call this after {@code GroupPositions.followLineages} and before the queue is dropped, in that
-   * entry.
+   * Call this after {@link GroupPositions#followLineages} and before the queue is dropped, in the
+   * same entry. No key may await its listing.
    */
-  public static void beginExport(LeaderContext context, History ownHistory) {
+  public static void beginExport(LeaderContext context) {
     ReplicationState state = context.state();
     Incidents incidents = state.incidents;
-    Version fork = state.coverage.getCompletePosition(context.leader().getState().position());
+    ExportProgress earlier = incidents.export;
+    PartitionState partition = context.leader().getState();
     if (!state.hasDivergence()) {
+      if (earlier == null && state.takeover.isOwnEpoch(partition.position().epoch())) {
+        incidents.currentEpoch = Epochs.NONE;
+      }
       return;
     }
-    if (incidents.export == null) {
-      var progress = new ExportProgress(ownHistory, List.copyOf(state.takeover.ownEpochs));
-      incidents.export = progress;
-      incidents.currentEpoch = ownHistory.getLastEpoch();
-      if (state.takeover.isOwnEpoch(fork.epoch())) {
-        progress.groupIds = LostTransactions.computeGroups(context, fork);
+    var progress =
+        new ExportProgress(slotGroup -> describeGroup(context, slotGroup, earlier, false));
+    if (progress.listGroups().anyMatch(group -> group.grouping() == Grouping.MARKED_KEYS)) {
+      Long2LongMap groupIds = LostTransactions.computeGroups(context, progress);
+      if (groupIds != null) {
+        progress =
+            new ExportProgress(slotGroup -> describeGroup(context, slotGroup, earlier, true));
+        progress.groupIds = groupIds;
       }
-      restrictGrouping(context, fork, progress.groupIds != null);
     }
-    incidents
-        .getOrCreateIncident(UnresolvedWrite.Kind.LOST, incidents.currentEpoch)
-        .lowerFork(fork);
+    long firstEpoch =
+        progress.listGroups().mapToLong(group -> group.position().epoch()).min().orElseThrow();
+    incidents.currentEpoch =
+        earlier == null ? firstEpoch : Math.min(firstEpoch, incidents.currentEpoch);
+    incidents.export = progress;
   }
 
-  private static void restrictGrouping(
-      LeaderContext context, Version fork, boolean transactionsKnown) {
-    Incidents incidents = context.state().incidents;
-    Incident incident =
-        incidents.getOrCreateIncident(UnresolvedWrite.Kind.LOST, incidents.currentEpoch);
-    if (context.leader().getState().purgedThrough().isAfter(fork)) {
-      incident.coarsenGrouping(Incident.Grouping.INCOMPLETE_SLOTS);
-    } else if (!transactionsKnown) {
-      incident.coarsenGrouping(Incident.Grouping.MARKED_KEYS);
-    }
-  }
-
-  /** Call this in the entry that closes a sink's last gap. */
+  /** Ends the export in an entry of its own, if its last key is listed. */
   public static void finishExport(LeaderContext context) {
-    if (context.state().incidents.export != null) {
-      context.state().incidents.export = null;
-      LostTransactions.deleteGroups(context);
-    }
-  }
-
-  /** Returns whether the key may be part of a transaction that {@code sourceHistory} lacks. */
-  private static boolean isMarked(KeyMetadata metadata, History sourceHistory) {
-    return !metadata.lastTransaction().equals(Version.ZERO)
-        && !sourceHistory.containsVersion(metadata.lastTransaction());
-  }
-
-  static void exportWrite(
-      LeaderContext context, Key key, KeyState lost, @Nullable KeyMetadata replacement) {
-    ExportProgress progress = Objects.requireNonNull(context.state().incidents.export);
-    if (progress.groupIds == null) {
-      progress.groupIds = LostTransactions.loadGroups(context);
-    }
     ReplicationState state = context.state();
-    Version version = lost.metadata().version();
-    boolean marked = isMarked(lost.metadata(), state.history);
-    long groupId =
-        marked
-            ? progress.groupIds.getOrDefault(
-                lost.metadata().lastTransaction().sequence(), version.sequence())
-            : version.sequence();
-    UnresolvedWriteTable.addRow(
-        context,
-        state.incidents.getOrCreateIncident(
-            UnresolvedWrite.Kind.LOST, state.incidents.currentEpoch),
-        new UnresolvedWriteTable.Content(
-            key,
-            version,
-            lost.record(),
-            marked,
-            groupId,
-            replacement != null && isConcurrentChange(progress, replacement),
-            replacement == null || replacement.isTombstone() ? null : replacement.version()));
+    if (state.incidents.export != null
+        && !state.hasDivergence()
+        && new GroupRepairs(context).isSettled()) {
+      state.incidents.endExport();
+      LostTransactions.deleteGroups(context);
+      context.commitState(() -> {});
+    }
   }
 
-  /** Returns whether this site made its lost writes without {@code change}. */
-  private static boolean isConcurrentChange(ExportProgress progress, KeyMetadata change) {
-    Version version = change.version();
-    return !version.equals(Version.ZERO) && !progress.ownHistory.containsVersion(version);
+  /** Returns whether the list may grow without a further promotion. */
+  public static boolean mayHaveUnlistedWrites(LeaderContext context) {
+    ReplicationState state = context.state();
+    return state.incidents.export != null
+        || state.hasDivergence()
+        || (!state.history.isEmpty() && state.history.getLastEpoch() != state.epoch);
+  }
+
+  /**
+   * Returns null unless {@code slotGroup} has diverged.
+   *
+   * @param transactionsKnown whether the queue holds all lost writes
+   */
+  private static @Nullable DivergedGroup describeGroup(
+      LeaderContext context,
+      int slotGroup,
+      @Nullable ExportProgress earlier,
+      boolean transactionsKnown) {
+    GroupState state = context.state().groups.getValue(slotGroup);
+    GroupState.Divergence divergence = state.divergence();
+    if (divergence == null) {
+      return null;
+    }
+    Version position = context.getPositions().getPosition(slotGroup).version();
+    Version fork = divergence.commonPosition().version();
+    DivergedGroup known = earlier == null ? null : earlier.findGroup(slotGroup);
+    if (known != null && (state.inexact() || known.position().equals(position))) {
+      // Since then the queue was dropped, and only the new history's tombstones were purged.
+      if (!known.fork().isAfter(fork)) {
+        return new DivergedGroup(known.position(), fork, known.grouping());
+      }
+      position = known.position();
+    }
+    Grouping grouping = transactionsKnown ? Grouping.TRANSACTIONS : Grouping.MARKED_KEYS;
+    return new DivergedGroup(
+        position,
+        fork,
+        context.getTombstoneHorizon(slotGroup).isAfter(fork)
+            ? Grouping.INCOMPLETE_SLOTS
+            : grouping);
   }
 }

@@ -63,6 +63,9 @@ public final class LostWriteMigration {
             true,
             version.sequence(),
             reader.readBoolean(),
-            reader.readNullable(Version::readFrom)));
+            reader.readNullable(Version::readFrom),
+            /* quarantined= */ false,
+            /* uncertain= */ false,
+            /* fork= */ null));
   }
 }

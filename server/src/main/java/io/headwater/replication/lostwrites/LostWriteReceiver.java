@@ -3,16 +3,19 @@ package io.headwater.replication.lostwrites;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
+import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SinkMessage.RestoreGroup;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RowRange;
 import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.storage.Table;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An applied group leaves a row in {@link Table#APPLIED_GROUPS} until the sink has no lost
  * write, so a request that is repeated after a lost reply has no effect. The row's key is the
- * sink's name, the group's last version and its size.
+ * sink's name, the group's last version, its size and its last key. Releases before 0.4.0 omitted
+ * that key.
  */
 public final class LostWriteReceiver {
   private final LeaderContext context;
@@ -38,20 +42,39 @@ public final class LostWriteReceiver {
     this.sink = sink;
   }
 
-  public void recordAck(SinkMessage.Ack ack) {
+  /** Returns the receiver of this source's own lost writes, for which it has kept no tombstone. */
+  public static LostWriteReceiver createLocal(LeaderContext context) {
+    var record = new SinkRecord();
+    record.tombstonesReleased = true;
+    return new LostWriteReceiver(context, context.getConfig().siteName(), record);
+  }
+
+  /** Call this on the result of {@link #createLocal} when an apply has ended. */
+  public void releaseLocalRows() {
+    if (context.state().incidents.countWrites(UnresolvedWrite.Kind.LOST) == 0) {
+      releaseRows();
+    }
+  }
+
+  public void recordReport(SinkMessage.LostWriteReport report) {
     boolean resolved =
         (sink.lostWriteCount > 0 || !sink.tombstonesReleased)
-            && ack.lostWriteCount() == 0
-            && !ack.needsTombstones();
-    sink.lostWriteCount = ack.lostWriteCount();
-    sink.conflictCount = ack.conflictCount();
-    sink.tombstonesReleased |= !ack.needsTombstones();
+            && report.lostWriteCount() == 0
+            && !report.needsTombstones();
+    sink.lostWriteCount = report.lostWriteCount();
+    sink.conflictCount = report.conflictCount();
+    sink.quarantinedKeyCount = report.quarantinedKeyCount();
+    sink.tombstonesReleased |= !report.needsTombstones();
     if (resolved) {
-      RowRange.matchPrefix(new ByteWriter().writeString(sinkName).toByteArray())
-          .deleteRows(context.leader(), Table.APPLIED_GROUPS);
-      MissedRemovals.releaseRows(context);
-      context.commitState(() -> {});
+      releaseRows();
     }
+  }
+
+  private void releaseRows() {
+    RowRange.matchPrefix(new ByteWriter().writeString(sinkName).toByteArray())
+        .deleteRows(context.leader(), Table.APPLIED_GROUPS);
+    MissedRemovals.releaseRows(context);
+    context.commitState(() -> {});
   }
 
   /**
@@ -62,78 +85,70 @@ public final class LostWriteReceiver {
       boolean acceptingWrites,
       SinkMessage.Restore restore,
       List<Statement> statements,
-      Consumer<SourceMessage> reply) {
+      Consumer<SourceMessage.RestoreReply> reply) {
     BitSet appliedGroups = new BitSet();
     if (!acceptingWrites || context.getReplica().getContext().diskFull().getAsBoolean()) {
-      reply.accept(new SourceMessage.RestoreReply(false, appliedGroups));
+      reply.accept(new SourceMessage.RestoreReply(false, appliedGroups, Version.ZERO));
       return;
     }
-    if (restore.groupEnds().length() != statements.size()) {
+    List<RestoreGroup> groups = restore.groups();
+    long writeCount = groups.stream().mapToLong(RestoreGroup::writeCount).sum();
+    if (writeCount != statements.size()
+        || groups.stream().anyMatch(group -> group.writeCount() == 0)) {
       throw new MalformedDataException(
-          "the groups of a Restore have %d statements; expected %d"
-              .formatted(restore.groupEnds().length(), statements.size()));
+          "a Restore has %d statements; expected writeCount=%d in groups that are not empty"
+              .formatted(statements.size(), writeCount));
     }
     statements.forEach(Statements::getWholeRecord);
     context.leader().prefetchKeys(Statements.getKeys(statements));
-    for (int groupIndex = 0, start = 0; start < statements.size(); groupIndex++) {
-      int end = restore.groupEnds().nextSetBit(start) + 1;
-      boolean superseded = !restore.supersededWrites().get(start, end).isEmpty();
-      appliedGroups.set(
-          groupIndex,
-          applyGroup(
-              statements.subList(start, end),
-              superseded,
-              restore.unconfirmedGroups().get(groupIndex),
-              restore));
-      start = end;
+    int start = 0;
+    for (int index = 0; index < groups.size(); index++) {
+      RestoreGroup group = groups.get(index);
+      List<Statement> writes = statements.subList(start, start + group.writeCount());
+      appliedGroups.set(index, applyGroup(group, writes, restore.overwrite()));
+      start += group.writeCount();
     }
-    context
-        .leader()
-        .commitEntry(() -> reply.accept(new SourceMessage.RestoreReply(true, appliedGroups)));
+    var result =
+        new SourceMessage.RestoreReply(true, appliedGroups, context.leader().getState().position());
+    context.leader().commitEntry(() -> reply.accept(result));
   }
 
-  /**
-   * Returns whether {@code group} has taken effect, now or earlier.
-   *
-   * @param unconfirmed whether an earlier source may have applied it
-   */
-  private boolean applyGroup(
-      List<Statement> group, boolean superseded, boolean unconfirmed, SinkMessage.Restore restore) {
-    byte[] rowKey =
+  /** Returns whether {@code group}, which has {@code writes}, has taken effect, now or earlier. */
+  private boolean applyGroup(RestoreGroup group, List<Statement> writes, boolean overwrite) {
+    ByteWriter keyWriter =
         new ByteWriter()
             .writeString(sinkName)
-            .writeBytes(group.getLast().version().encodeSortable())
-            .writeInt(group.size())
-            .toByteArray();
-    if (RowRange.matchPrefix(rowKey).findFirstValue(context.getStore(), Table.APPLIED_GROUPS)
-        != null) {
+            .writeBytes(writes.getLast().version().encodeSortable())
+            .writeInt(writes.size());
+    byte[] formerRowKey = keyWriter.toByteArray();
+    byte[] rowKey =
+        keyWriter.writeBytes(Statements.getKey(writes.getLast()).getBytes()).toByteArray();
+    if (context.leader().findRow(Table.APPLIED_GROUPS, rowKey) != null
+        || context.leader().findRow(Table.APPLIED_GROUPS, formerRowKey) != null) {
       return true;
     }
     // One equal key proves nothing: both epochs may have spent the same balance.
-    boolean equal = group.stream().allMatch(this::hasEqualRecord);
-    boolean permitted =
-        restore.overwrite()
-            ? !unconfirmed || group.stream().allMatch(this::hasBaseRecord)
-            : !superseded && group.stream().allMatch(write -> isUnchanged(write, restore.fork()));
-    if (!permitted && !equal) {
-      return false;
-    }
-    for (Statement write : equal ? List.<Statement>of() : group) {
-      context
-          .leader()
-          .writeRecord(
-              Statements.getKey(write), Statements.getWholeRecord(write), group.size() > 1);
+    if (!writes.stream().allMatch(this::hasEqualRecord)) {
+      boolean permitted =
+          overwrite
+              ? !group.unconfirmed() || writes.stream().allMatch(this::hasBaseRecord)
+              : !group.superseded()
+                  && writes.stream().allMatch(write -> isUnchanged(write, group.fork()));
+      if (!permitted) {
+        return false;
+      }
+      for (Statement write : writes) {
+        context
+            .leader()
+            .writeRecord(
+                Statements.getKey(write), Statements.getWholeRecord(write), writes.size() > 1);
+      }
     }
     context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
   }
 
-  private Version getCurrentVersion(Statement lostWrite) {
-    KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
-    return current == null ? Version.ZERO : current.version();
-  }
-
-  /** Returns whether the key has the record that the former source found when it rejoined. */
+  /** Returns whether the key has the record that the diverged site found when it rejoined. */
   private boolean hasBaseRecord(Statement lostWrite) {
     KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
     return current != null && current.version().equals(lostWrite.baseVersion());
@@ -147,55 +162,40 @@ public final class LostWriteReceiver {
 
   /**
    * Returns whether the key still has the record at the base version of {@code lostWrite} or, if
-   * that is null, has no record and provably no newer delete.
+   * that is null, has no record and provably no delete after {@code fork}.
    *
-   * @param fork see {@link SinkMessage.Restore}
+   * @param fork see {@link RestoreGroup}
    */
   private boolean isUnchanged(Statement lostWrite, @Nullable Version fork) {
+    Key key = Statements.getKey(lostWrite);
+    ReplicationState state = context.state();
     // A later takeover may have lost a transaction of which the write includes a part.
-    if ((fork != null && !context.state().history.containsVersion(fork))
-        || context.state().takeover.flushEpoch > lostWrite.version().epoch()
-        || !hasRecordedAllWritesAfter(lostWrite.version())
-        || MissedRemovals.mayContainKey(context, Statements.getKey(lostWrite))) {
+    if ((fork != null && !state.history.containsVersion(key.getSlotGroup(), fork))
+        || state.takeover.flushEpoch > lostWrite.version().epoch()
+        || !hasRecordedAllWritesAfter(key.getSlotGroup(), lostWrite.version())
+        || MissedRemovals.mayContainKey(context, key)) {
       return false;
     }
-    KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
-    Version version = lostWrite.version();
-    Version changeVersion = getCurrentVersion(lostWrite);
-    if (changeVersion.isAfter(version)) {
-      return false;
+    KeyMetadata current = context.leader().getKeyMetadata(key);
+    if (current != null && !current.isTombstone()) {
+      return hasBaseRecord(lostWrite) && !current.version().isAfter(lostWrite.version());
     }
-    if (current != null && current.record() != null) {
-      return hasBaseRecord(lostWrite);
-    }
+    Version lastDelete =
+        Version.max(
+            current == null ? Version.ZERO : current.version(),
+            context.getTombstoneHorizon(key.getSlotGroup()));
     return lostWrite.baseVersion() == null
-        && !context.state().takeover.isOwnEpoch(changeVersion.epoch())
-        && precedesLostWrite(changeVersion, version, fork)
-        && precedesLostWrite(context.getTombstoneHorizon(), version, fork)
-        && !context.state().takeover.isOwnEpoch(context.getTombstoneHorizon().epoch());
+        && !lastDelete.isAfter(fork != null ? fork : lostWrite.version());
   }
 
   /**
-   * Returns whether the lost write at {@code version} was made with the change from {@code
-   * changeVersion}.
+   * A write that changes no byte leaves a row of {@link MissedRemovals} only at the source that
+   * made it, and only from its takeover until the sink has released them.
    */
-  private boolean precedesLostWrite(
-      Version changeVersion, Version version, @Nullable Version fork) {
-    return (fork == null
-            || changeVersion.equals(Version.ZERO)
-            || changeVersion.epoch() == version.epoch())
-        ? !changeVersion.isAfter(version)
-        : !changeVersion.isAfter(fork) && context.state().history.containsVersion(changeVersion);
-  }
-
-  /**
-   * A write that changes no byte leaves a tombstone or a row of {@link MissedRemovals} only at the
-   * source that made it, and only from its takeover until the sink has released them.
-   */
-  private boolean hasRecordedAllWritesAfter(Version version) {
+  private boolean hasRecordedAllWritesAfter(int slotGroup, Version version) {
     ReplicationState state = context.state();
     return !sink.tombstonesReleased
-        && state.history.branches().stream()
+        && state.history.listLineage(slotGroup).stream()
             .allMatch(
                 branch ->
                     branch.epoch() <= version.epoch() || state.takeover.isOwnEpoch(branch.epoch()));

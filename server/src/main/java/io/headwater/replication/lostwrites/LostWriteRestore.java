@@ -2,6 +2,8 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
+import io.headwater.partition.Quarantine;
+import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
 import io.headwater.replication.protocol.SessionChannel;
@@ -10,6 +12,7 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.session.ReplyMemory;
 import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.CommandCounts;
 import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
@@ -18,30 +21,36 @@ import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a former source's lost writes to the {@link LostWriteReceiver}, one page per round trip,
- * and deletes the groups that it has applied. If a session ends, the next one of the same epoch
- * repeats the unanswered page, which the source applies at most once.
+ * Sends a site's lost writes to the {@link LostWriteReceiver}, one page per round trip. It deletes
+ * the applied groups, and releases their keys from quarantine, once this site holds the repeated
+ * writes. If a session ends, the next one of the same epoch repeats the unfinished page, which the
+ * source applies at most once.
  */
 public final class LostWriteRestore {
-  public static final String NOT_REJOINED = "this site has not finished rejoining its source";
-
   /** Covers a change of gateway and an election at the source. */
   private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int MAX_ATTEMPTS_PER_PAGE = 5;
 
-  private record Session(SessionChannel channel, SessionScope scope, ReplyMemory memory) {}
+  private record Session(
+      BiConsumer<SinkMessage.Restore, List<Statement>> sender,
+      SessionScope scope,
+      ReplyMemory memory) {}
+
+  private record AnsweredPage(RestorePage page, SourceMessage.RestoreReply reply) {}
 
   private final LeaderContext context;
+  private final long commandId;
   private final long epoch;
   private final boolean overwrite;
   private final CompletableFuture<ApplyResult> result;
@@ -52,21 +61,25 @@ public final class LostWriteRestore {
   /** The unanswered page of the first of {@link #remainingGroups}. */
   private @Nullable RestorePage sentPage;
 
+  /** That page once it is answered, until this site has reached the position of the reply. */
+  private @Nullable AnsweredPage answeredPage;
+
   private int attemptCount;
   private long lastLiveNanos;
-  private long appliedCount;
   private long conflictCount;
   private long refusedCount;
 
   /** Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. */
   public LostWriteRestore(
       LeaderContext context,
+      long commandId,
       long epoch,
       List<Groups> selected,
       boolean wholeIncidents,
       boolean overwrite,
       CompletableFuture<ApplyResult> result) {
     this.context = context;
+    this.commandId = commandId;
     this.epoch = epoch;
     this.wholeIncidents = wholeIncidents;
     this.overwrite = overwrite;
@@ -100,46 +113,89 @@ public final class LostWriteRestore {
       failRestore("this site is not connected to its source");
     } else if (needsSession() && attemptCount >= MAX_ATTEMPTS_PER_PAGE) {
       failRestore(attemptCount + " sessions with the source have ended without a reply");
+    } else {
+      tryFinishAnsweredPage();
     }
   }
 
   /** Starts or continues in the session of {@code channel}, until {@code scope} closes. */
   public void attachSession(SessionChannel channel, SessionScope scope) {
-    var attached = new Session(channel, scope, new ReplyMemory(context, scope));
+    attachSender(
+        (restore, statements) -> channel.sendPacket(restore, statements, SiteLink.Traffic.STREAM),
+        scope);
+  }
+
+  /** Runs at a site that is the source itself, until {@code scope} closes. */
+  public void attachLocalSource(
+      LostWriteReceiver receiver, BooleanSupplier acceptingWrites, SessionScope scope) {
+    attachSender(
+        (restore, statements) ->
+            receiver.applyGroups(
+                acceptingWrites.getAsBoolean(), restore, statements, this::receiveReply),
+        scope);
+  }
+
+  private void attachSender(
+      BiConsumer<SinkMessage.Restore, List<Statement>> sender, SessionScope scope) {
+    var attached = new Session(sender, scope, new ReplyMemory(context, scope));
     attemptCount++;
     session = attached;
     sentPage = null;
+    answeredPage = null;
     scope.executeTask(() -> readPage(attached));
   }
 
   private void failRestore(String cause) {
     result.completeExceptionally(
         new RequestRefusedException(
-            cause + " after " + appliedCount + " lost writes were applied"));
+            cause + " after " + getCounts().lostWriteCount() + " lost writes were applied"));
   }
 
   public void receiveReply(SourceMessage.RestoreReply reply) {
     Session current = Objects.requireNonNull(session);
     RestorePage page = sentPage;
     sentPage = null;
-    if (!reply.accepted() || page == null || isDone()) {
+    if (!reply.accepted()
+        || page == null
+        || isDone()
+        || reply.appliedGroups().length() > page.groups.size()) {
       current.memory.releasePage();
       failRestore("the source stopped accepting writes");
       return;
     }
     attemptCount = 1;
-    List<List<Row>> sentGroups = page.groups;
+    answeredPage = new AnsweredPage(page, reply);
+    tryFinishAnsweredPage();
+  }
+
+  private CommandCounts getCounts() {
+    return context.state().incidents.getCommandCounts(commandId);
+  }
+
+  /** Until this site holds the repeated writes, a read would return their keys' older states. */
+  private boolean hasAppliedWrites(AnsweredPage answered) {
+    return answered.reply.appliedGroups().stream()
+        .map(index -> answered.page.groups.get(index).getFirst().content().key().getSlotGroup())
+        .noneMatch(
+            slotGroup ->
+                answered
+                    .reply
+                    .position()
+                    .isAfter(context.getPositions().getExactPosition(slotGroup).version()));
+  }
+
+  private void tryFinishAnsweredPage() {
+    AnsweredPage answered = answeredPage;
+    if (answered == null || isDone() || needsSession() || !hasAppliedWrites(answered)) {
+      return;
+    }
+    answeredPage = null;
+    Session current = Objects.requireNonNull(session);
+    List<List<Row>> sentGroups = answered.page.groups;
     for (int index = 0; index < sentGroups.size(); index++) {
       List<Row> group = sentGroups.get(index);
-      if (reply.appliedGroups().get(index)) {
-        group.forEach(
-            row -> context.leader().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null));
-        context
-            .state()
-            .incidents
-            .subtractWrites(UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size());
-        appliedCount += group.size();
-        SentGroups.removeGroup(context, group);
+      if (answered.reply.appliedGroups().get(index)) {
+        deleteGroup(group);
       } else if (SentGroups.wasSentToOtherSource(context, group)) {
         refusedCount += group.size();
       } else {
@@ -147,8 +203,23 @@ public final class LostWriteRestore {
         SentGroups.removeGroup(context, group);
       }
     }
-    finishPage(page);
+    finishPage(answered.page);
     current.scope.commitState(() -> readPage(current));
+  }
+
+  private void deleteGroup(List<Row> group) {
+    for (Row row : group) {
+      context.leader().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null);
+      if (row.content().quarantined()) {
+        Quarantine.releaseKey(context.leader(), row.content().key());
+      }
+    }
+    context
+        .state()
+        .incidents
+        .subtractWrites(
+            commandId, UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size(), 0);
+    SentGroups.removeGroup(context, group);
   }
 
   private void readPage(Session current) {
@@ -164,10 +235,11 @@ public final class LostWriteRestore {
     long remainingCount = context.state().incidents.countWrites(UnresolvedWrite.Kind.LOST);
     var totals =
         new ApplyResult(
-            appliedCount,
+            getCounts().lostWriteCount(),
             conflictCount,
             refusedCount,
-            remainingCount - conflictCount - refusedCount);
+            remainingCount - conflictCount - refusedCount,
+            getCounts().preUpgradeCount());
     current.scope.commitState(() -> result.complete(totals));
   }
 
@@ -197,21 +269,13 @@ public final class LostWriteRestore {
         context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch());
     // Any write may follow an unlisted delete of its key and of others.
     boolean incomplete = groups.grouping() == Incident.Grouping.INCOMPLETE_SLOTS;
-    BitSet groupEnds = new BitSet();
-    BitSet supersededWrites = new BitSet();
-    BitSet unconfirmedGroups = new BitSet();
+    List<SinkMessage.RestoreGroup> restoreGroups = new ArrayList<>();
     List<Statement> statements = new ArrayList<>();
-    for (int index = 0; index < sentGroups.size(); index++) {
-      List<Row> group = sentGroups.get(index);
-      unconfirmedGroups.set(index, SentGroups.wasSentToOtherSource(context, group));
-      SentGroups.addGroup(context, group);
+    for (List<Row> group : sentGroups) {
+      boolean superseded = incomplete;
       for (Row row : group) {
         UnresolvedWriteTable.Content write = row.content();
-        supersededWrites.set(
-            statements.size(),
-            incomplete
-                || write.superseded()
-                || (write.marked() && incident.dependsOnForeignChanges));
+        superseded |= write.superseded() || (write.marked() && incident.dependsOnForeignChanges);
         statements.add(
             Statements.createWhole(
                 write.key(),
@@ -220,12 +284,18 @@ public final class LostWriteRestore {
                 OptionalInt.empty(),
                 write.record()));
       }
-      groupEnds.set(statements.size() - 1);
+      Version fork =
+          group.stream()
+              .map(row -> row.content().fork())
+              .filter(Objects::nonNull)
+              .reduce(Version::min)
+              .orElse(incident.fork);
+      restoreGroups.add(
+          new SinkMessage.RestoreGroup(
+              group.size(), superseded, SentGroups.wasSentToOtherSource(context, group), fork));
+      SentGroups.addGroup(context, group);
     }
-    var restore =
-        new SinkMessage.Restore(
-            overwrite, groupEnds, supersededWrites, unconfirmedGroups, incident.fork);
-    current.scope.commitState(
-        () -> current.channel.sendPacket(restore, statements, SiteLink.Traffic.STREAM));
+    var restore = new SinkMessage.Restore(overwrite, restoreGroups);
+    current.scope.commitState(() -> current.sender.accept(restore, statements));
   }
 }

@@ -20,7 +20,7 @@ final class RestorePage {
 
   final List<List<Row>> groups = new ArrayList<>();
 
-  /** The keys of the groups that were left out because no single write can repeat them. */
+  /** The uncertain keys, and those of the groups that no single write can repeat. */
   long refusedCount;
 
   /** Null if no row was left to read. */
@@ -56,6 +56,11 @@ final class RestorePage {
       }
     }
     lastRow = row;
+    if (row.content().uncertain()) {
+      refusedCount++;
+      pageRowCount++;
+      return true;
+    }
     groupRowCount++;
     groupBytes += row.content().getByteCount();
     if (groupRowCount <= KeyValueService.MAX_OPERATION_KEYS

@@ -10,6 +10,7 @@ import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RowRange;
 import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +30,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * key    kind (1) | epoch (8) | slot (2) | unmarked (1) | group identifier (8) | version (16) | key
- * value  format version (1) | optional record | superseded (1) | optional replacing version
+ * value  format version (1) | optional record | superseded (1) | optional replacing version |
+ *        quarantined (1) | uncertain (1) | optional fork; version 2 lacks this line
  * </pre>
  */
 public final class UnresolvedWriteTable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int SLOT_PREFIX_BYTES = 1 + Long.BYTES + Short.BYTES;
   private static final int GROUP_PREFIX_BYTES = SLOT_PREFIX_BYTES + 1 + Long.BYTES;
 
@@ -41,6 +45,11 @@ public final class UnresolvedWriteTable {
    * @param marked whether the key may be part of a transaction
    * @param replacedBy for a lost write, the version of the source's record when this site rejoined;
    *     null if it had none
+   * @param quarantined whether the key is released together with this row. At most one row of a key
+   *     has it.
+   * @param uncertain see {@link UnresolvedWrite}
+   * @param fork the last position of the key's slot group that both histories contain; null in a
+   *     row of an earlier release, which has {@link Incident#fork}
    */
   public record Content(
       Key key,
@@ -49,7 +58,10 @@ public final class UnresolvedWriteTable {
       boolean marked,
       long groupId,
       boolean superseded,
-      @Nullable Version replacedBy) {
+      @Nullable Version replacedBy,
+      boolean quarantined,
+      boolean uncertain,
+      @Nullable Version fork) {
     public int getByteCount() {
       return key.getBytes().length + (record == null ? 0 : record.length);
     }
@@ -66,21 +78,36 @@ public final class UnresolvedWriteTable {
               + Slots.computeSlot(key)
               + (groupPrefix.length == GROUP_PREFIX_BYTES ? "-" + content.groupId : "");
       return new UnresolvedWrite(
-          key, content.version, content.record, content.superseded, epochNumber, group);
+          key,
+          content.version,
+          content.record,
+          content.superseded,
+          content.quarantined,
+          content.uncertain,
+          epochNumber,
+          group);
     }
   }
 
   /** Consecutive groups of one incident. Immutable, so background reads can use it. */
   public record Groups(
-      UnresolvedWrite.Kind kind, long epoch, Incident.Grouping grouping, RowRange range) {
+      UnresolvedWrite.Kind kind,
+      long epoch,
+      Incident.Grouping grouping,
+      boolean hasQuarantinedKeys,
+      RowRange range) {
     public static Groups selectAll(Incident incident) {
       byte[] prefix = startKey(incident.kind, incident.epoch).toByteArray();
       return new Groups(
-          incident.kind, incident.epoch, incident.grouping, RowRange.matchPrefix(prefix));
+          incident.kind,
+          incident.epoch,
+          incident.grouping,
+          incident.hasQuarantinedKeys,
+          RowRange.matchPrefix(prefix));
     }
 
     public Groups withRange(RowRange newRange) {
-      return new Groups(kind, epoch, grouping, newRange);
+      return new Groups(kind, epoch, grouping, hasQuarantinedKeys, newRange);
     }
 
     public void scanRows(PartitionView view, Predicate<Row> visitor) {
@@ -88,12 +115,6 @@ public final class UnresolvedWriteTable {
           view,
           Table.UNRESOLVED_WRITES,
           (rowKey, value) -> visitor.test(decodeRow(this, rowKey, value)));
-    }
-
-    public long countRows(PartitionView view) {
-      long[] rowCount = {0};
-      range.scanRows(view, Table.UNRESOLVED_WRITES, (_, _) -> ++rowCount[0] > 0);
-      return rowCount[0];
     }
   }
 
@@ -108,21 +129,46 @@ public final class UnresolvedWriteTable {
             .writeBytes(content.version.encodeSortable())
             .writeBytes(content.key.getBytes())
             .toByteArray();
-    // Successive sources can overwrite one lost write again, and two sinks can offer one change.
+    // A later source can bring a lost write back, and its successor can lose it again.
     if (context.leader().findRow(Table.UNRESOLVED_WRITES, rowKey) == null) {
       incident.writeCount++;
     }
+    incident.hasQuarantinedKeys |= content.quarantined;
     ByteWriter value =
         new ByteWriter().writeByte(FORMAT_VERSION).writeNullableBytes(content.record);
     value.writeBoolean(content.superseded).writeNullable(content.replacedBy, Version::writeTo);
+    value.writeBoolean(content.quarantined).writeBoolean(content.uncertain);
+    value.writeNullable(content.fork, Version::writeTo);
     context.leader().changeRow(Table.UNRESOLVED_WRITES, rowKey, value.toByteArray());
+  }
+
+  /**
+   * Runs {@code reader} in the background on the groups of {@code incidents} that have a key of
+   * {@code selection}.
+   */
+  public static <T> void readGroups(
+      LeaderContext context,
+      List<Groups> incidents,
+      WriteSelection selection,
+      BiFunction<PartitionView, List<Groups>, T> reader,
+      Consumer<T> continuation) {
+    if (incidents.isEmpty()) {
+      continuation.accept(reader.apply(context.getStore(), incidents));
+    } else {
+      context
+          .leader()
+          .readInBackground(
+              0,
+              view -> reader.apply(view, selectGroups(view, incidents, selection.keys())),
+              continuation);
+    }
   }
 
   /**
    * Returns, in row order, the groups of {@code incidents} that contain one of {@code keys}, or all
    * if {@code keys} is empty.
    */
-  public static List<Groups> selectGroups(
+  private static List<Groups> selectGroups(
       PartitionView view, List<Groups> incidents, List<byte[]> keys) {
     SortedMap<byte[], Groups> selected = new TreeMap<>(Arrays::compareUnsigned);
     Set<Key> keySet = keys.stream().map(Key::new).collect(Collectors.toSet());
@@ -162,7 +208,7 @@ public final class UnresolvedWriteTable {
     var version = new Version(keyReader.readLong(), keyReader.readLong());
     var key = new Key(keyReader.readBytes(keyReader.getRemaining()));
     var reader = new ByteReader(value);
-    reader.readFormatVersion("unresolved write", FORMAT_VERSION);
+    boolean current = reader.readFormatVersion("unresolved write", 2, FORMAT_VERSION) > 2;
     var content =
         new Content(
             key,
@@ -171,7 +217,10 @@ public final class UnresolvedWriteTable {
             marked,
             groupId,
             reader.readBoolean(),
-            reader.readNullable(Version::readFrom));
+            reader.readNullable(Version::readFrom),
+            current && reader.readBoolean() && groups.hasQuarantinedKeys,
+            current && reader.readBoolean(),
+            current ? reader.readNullable(Version::readFrom) : null);
     int prefixBytes =
         switch (groups.grouping) {
           case TRANSACTIONS -> GROUP_PREFIX_BYTES;

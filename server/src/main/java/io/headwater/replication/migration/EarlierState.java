@@ -64,6 +64,7 @@ final class EarlierState {
     state.learner = !seeded || entriesLost || restorePending;
     state.groups =
         SlotGroupMap.createUniform(GroupState.createExact(HistoryPosition.ZERO, tombstoneHorizon));
+    state.incidents.upgradeEpoch = state.epoch;
     convertLossWindows();
   }
 

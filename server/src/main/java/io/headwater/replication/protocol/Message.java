@@ -67,7 +67,8 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
           new SourceMessage.Repair(
               reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));
       case RESTORE_REPLY ->
-          new SourceMessage.RestoreReply(reader.readBoolean(), reader.readBitSet());
+          new SourceMessage.RestoreReply(
+              reader.readBoolean(), reader.readBitSet(), Version.readFrom(reader));
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case COPY_REQUEST -> SinkMessage.CopyRequest.readFrom(reader);
       case COPY_REFUSAL -> new SourceMessage.CopyRefusal(reader.readString());
@@ -86,13 +87,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
               reader.readNullable(input -> input.readList(ByteReader::readLong)));
       case SKETCH_REPLY -> SinkMessage.SketchReply.readFrom(reader);
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
-      case RESTORE ->
-          new SinkMessage.Restore(
-              reader.readBoolean(),
-              reader.readBitSet(),
-              reader.readBitSet(),
-              reader.readBitSet(),
-              reader.readNullable(Version::readFrom));
+      case RESTORE -> SinkMessage.Restore.readFrom(reader);
     };
   }
 }

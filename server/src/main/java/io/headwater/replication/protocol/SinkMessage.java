@@ -4,7 +4,6 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,39 +110,65 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
+   * What a sink reports about its lost writes.
+   *
+   * @param listing whether the counts may still grow
+   * @param needsTombstones whether some may have to be checked against the source's tombstones
+   */
+  record LostWriteReport(
+      boolean listing,
+      boolean needsTombstones,
+      long lostWriteCount,
+      long conflictCount,
+      long quarantinedKeyCount) {
+    public static final LostWriteReport NONE = new LostWriteReport(false, false, 0, 0, 0);
+
+    private static LostWriteReport readFrom(ByteReader reader) {
+      return new LostWriteReport(
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint());
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeBoolean(listing).writeBoolean(needsTombstones);
+      writer
+          .writeVarint(lostWriteCount)
+          .writeVarint(conflictCount)
+          .writeVarint(quarantinedKeyCount);
+    }
+  }
+
+  /**
    * Confirms the packets below {@code offset}.
    *
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
-   * @param needsTombstones whether the sink may have lost writes to check against the source's
-   *     tombstones. It and the later fields are encoded only if one of them is set.
-   * @param learner whether the sink serves no reads and has no vote
+   * @param learner whether the sink serves no reads and has no vote. It and {@code lostWrites} are
+   *     encoded only if one of them is set.
    */
   record Ack(
       long offset,
       Version position,
       Version completePosition,
       long probeMillis,
-      boolean needsTombstones,
-      long lostWriteCount,
-      long conflictCount,
-      boolean learner)
+      boolean learner,
+      LostWriteReport lostWrites)
       implements SinkMessage {
     static Ack readFrom(ByteReader reader) {
       long offset = reader.readVarint();
       Version position = Version.readFrom(reader);
       Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
       long probeMillis = reader.readVarint();
-      return reader.getRemaining() == 0
-          ? new Ack(offset, position, completePosition, probeMillis, false, 0, 0, false)
-          : new Ack(
-              offset,
-              position,
-              completePosition,
-              probeMillis,
-              reader.readBoolean(),
-              reader.readVarint(),
-              reader.readVarint(),
-              reader.readBoolean());
+      boolean extended = reader.getRemaining() > 0;
+      return new Ack(
+          offset,
+          position,
+          completePosition,
+          probeMillis,
+          extended && reader.readBoolean(),
+          extended ? LostWriteReport.readFrom(reader) : LostWriteReport.NONE);
     }
 
     @Override
@@ -153,12 +178,8 @@ public sealed interface SinkMessage extends Message {
           .writeNullable(
               completePosition.equals(position) ? null : completePosition, Version::writeTo)
           .writeVarint(probeMillis);
-      if (needsTombstones || lostWriteCount > 0 || conflictCount > 0 || learner) {
-        writer
-            .writeBoolean(needsTombstones)
-            .writeVarint(lostWriteCount)
-            .writeVarint(conflictCount)
-            .writeBoolean(learner);
+      if (learner || !lostWrites.equals(LostWriteReport.NONE)) {
+        lostWrites.writeTo(writer.writeBoolean(learner));
       }
     }
   }
@@ -253,30 +274,43 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
+   * Consecutive statements of a {@link Restore}, which are applied together or not at all.
+   *
+   * @param superseded whether the group conflicts whatever the source has now
+   * @param unconfirmed whether an earlier source may have applied it
+   * @param fork the position of the state to which its writes were made; null if it is unknown
+   */
+  record RestoreGroup(
+      int writeCount, boolean superseded, boolean unconfirmed, @Nullable Version fork) {
+    private static RestoreGroup readFrom(ByteReader reader) {
+      return new RestoreGroup(
+          reader.readVarintAsInt(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readNullable(Version::readFrom));
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeVarint(writeCount).writeBoolean(superseded).writeBoolean(unconfirmed);
+      writer.writeNullable(fork, Version::writeTo);
+    }
+  }
+
+  /**
    * Asks the source to repeat lost writes, which are the statements. A statement's base version is
    * that of the record that the source must still have, or null if it must have none.
-   *
-   * @param groupEnds the index of the last statement of each group, which is applied whole or not
-   *     at all
-   * @param supersededWrites the indexes of the writes that conflict whatever the source has now
-   * @param unconfirmedGroups the indexes of the groups that an earlier source may have applied
-   * @param fork the position of the state to which the writes were made; null if it is unknown
    */
-  record Restore(
-      boolean overwrite,
-      BitSet groupEnds,
-      BitSet supersededWrites,
-      BitSet unconfirmedGroups,
-      @Nullable Version fork)
-      implements SinkMessage {
+  record Restore(boolean overwrite, List<RestoreGroup> groups) implements SinkMessage {
+    static Restore readFrom(ByteReader reader) {
+      return new Restore(reader.readBoolean(), reader.readList(RestoreGroup::readFrom));
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeEnum(Type.RESTORE).writeBoolean(overwrite);
       writer
-          .writeBitSet(groupEnds)
-          .writeBitSet(supersededWrites)
-          .writeBitSet(unconfirmedGroups)
-          .writeNullable(fork, Version::writeTo);
+          .writeEnum(Type.RESTORE)
+          .writeBoolean(overwrite)
+          .writeList(groups, RestoreGroup::writeTo);
     }
   }
 
@@ -290,13 +324,17 @@ public sealed interface SinkMessage extends Message {
    * @param deflaterFingerprint see {@link Hello}, also for {@code heapShareBytes}
    */
   record CopyRequest(
-      long epoch, Version position, Coverage coverage, int deflaterFingerprint, long heapShareBytes)
+      long epoch,
+      HistoryPosition position,
+      Coverage coverage,
+      int deflaterFingerprint,
+      long heapShareBytes)
       implements SinkMessage {
     static CopyRequest readFrom(ByteReader reader) {
       reader.readFormatVersion("copy request", FORMAT_VERSION);
       return new CopyRequest(
           reader.readLong(),
-          Version.readFrom(reader),
+          HistoryPosition.readFrom(reader),
           Coverage.readFrom(reader),
           reader.readInt(),
           reader.readVarint());

@@ -227,11 +227,16 @@ public sealed interface SourceMessage extends Message {
     }
   }
 
-  /** Answers a {@link SinkMessage.Restore} with the indexes of the groups that are now durable. */
-  record RestoreReply(boolean accepted, BitSet appliedGroups) implements SourceMessage {
+  /**
+   * Answers a {@link SinkMessage.Restore}. The history through {@code position} includes the groups
+   * with the indexes {@code appliedGroups}.
+   */
+  record RestoreReply(boolean accepted, BitSet appliedGroups, Version position)
+      implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedGroups);
+      position.writeTo(writer);
     }
   }
 

@@ -2,37 +2,86 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.replication.protocol.History;
+import io.headwater.record.Version;
 import io.headwater.replication.protocol.LinearHistory;
+import io.headwater.replication.protocol.SlotGroupMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The durable progress of a former source that saves its unreplicated writes. */
+/**
+ * What the listing of lost writes needs to know about the diverged slot groups. It outlasts their
+ * {@link GroupState#divergence}, because keys are listed after their group's publication.
+ */
 public final class ExportProgress {
-  /** This site's history and its epochs as the source, before it rejoined. */
-  public final History ownHistory;
+  /**
+   * A slot group as it was before its repair.
+   *
+   * @param position that of its state
+   * @param fork the last position that the new history contains too
+   * @param grouping how far its lost transactions are known
+   */
+  public record DivergedGroup(Version position, Version fork, Incident.Grouping grouping) {
+    private static DivergedGroup readFrom(ByteReader reader) {
+      return new DivergedGroup(
+          Version.readFrom(reader),
+          Version.readFrom(reader),
+          reader.readEnum(Incident.Grouping.values()));
+    }
 
-  public final List<Long> ownEpochs;
+    private void writeTo(ByteWriter writer) {
+      position.writeTo(writer);
+      fork.writeTo(writer);
+      writer.writeEnum(grouping);
+    }
+  }
+
+  private final SlotGroupMap<Optional<DivergedGroup>> groups;
 
   /** The group of each lost transaction by its sequence. Loaded once per Raft term. */
   public @Nullable Long2LongMap groupIds;
 
-  public ExportProgress(History ownHistory, List<Long> ownEpochs) {
-    this.ownHistory = ownHistory;
-    this.ownEpochs = ownEpochs;
+  public ExportProgress(IntFunction<@Nullable DivergedGroup> groups) {
+    this(SlotGroupMap.computeValues(slotGroup -> Optional.ofNullable(groups.apply(slotGroup))));
   }
 
-  static ExportProgress readFrom(ByteReader reader, int formatVersion) {
+  private ExportProgress(SlotGroupMap<Optional<DivergedGroup>> groups) {
+    this.groups = groups;
+  }
+
+  static ExportProgress readFrom(ByteReader reader) {
     return new ExportProgress(
-        formatVersion < 4
-            ? LinearHistory.readFrom(reader).convertToTree()
-            : History.readFrom(reader),
-        reader.readList(ByteReader::readLong));
+        SlotGroupMap.readFrom(
+            reader, input -> Optional.ofNullable(input.readNullable(DivergedGroup::readFrom))));
+  }
+
+  /**
+   * Reads the progress of a former source of release 0.2.0 or 0.3.0, which lists {@code incident}.
+   */
+  static ExportProgress readEarlierFormat(ByteReader reader, Incident incident) {
+    var _ = LinearHistory.readFrom(reader);
+    var _ = reader.readList(ByteReader::readLong);
+    Version fork = Objects.requireNonNullElse(incident.fork, Version.ZERO);
+    var group =
+        new DivergedGroup(new Version(incident.epoch, fork.sequence()), fork, incident.grouping);
+    return new ExportProgress(_ -> group);
   }
 
   void writeTo(ByteWriter writer) {
-    ownHistory.writeTo(writer);
-    writer.writeList(ownEpochs, (epoch, output) -> output.writeLong(epoch));
+    groups.writeTo(
+        writer,
+        (group, output) -> output.writeNullable(group.orElse(null), DivergedGroup::writeTo));
+  }
+
+  /** Returns null unless {@code slotGroup} has diverged. */
+  public @Nullable DivergedGroup findGroup(int slotGroup) {
+    return groups.getValue(slotGroup).orElse(null);
+  }
+
+  public Stream<DivergedGroup> listGroups() {
+    return groups.listValues().flatMap(Optional::stream);
   }
 }

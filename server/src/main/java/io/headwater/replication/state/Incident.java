@@ -28,9 +28,12 @@ public final class Incident {
   /** Whether an apply has covered all groups, so that only rejected ones remain. */
   public boolean checked;
 
+  /** Whether some row was added with its key in quarantine. */
+  public boolean hasQuarantinedKeys;
+
   /**
-   * The position of the state to which the lost writes were made. Null for conflicts, and for lost
-   * writes that no rejoin of this release has exported.
+   * The position of the state to which the lost writes were made, if release 0.2.0 or 0.3.0 has
+   * listed them. Later rows have their own.
    */
   public @Nullable Version fork;
 
@@ -45,7 +48,7 @@ public final class Incident {
     this.epoch = epoch;
   }
 
-  static Incident readFrom(ByteReader reader) {
+  static Incident readFrom(ByteReader reader, int formatVersion) {
     var incident = new Incident(reader.readEnum(UnresolvedWrite.Kind.values()), reader.readLong());
     incident.grouping = reader.readEnum(Grouping.values());
     incident.writeCount = reader.readVarint();
@@ -54,6 +57,7 @@ public final class Incident {
     // After an upgrade during a rejoin, release 0.2.0 stored the common prefix of equal histories.
     incident.fork = fork != null && fork.epoch() == Long.MAX_VALUE ? null : fork;
     incident.dependsOnForeignChanges = reader.readBoolean();
+    incident.hasQuarantinedKeys = formatVersion > 3 && reader.readBoolean();
     return incident;
   }
 
@@ -61,11 +65,7 @@ public final class Incident {
     writer.writeEnum(kind).writeLong(epoch).writeEnum(grouping);
     writer.writeVarint(writeCount).writeBoolean(checked);
     writer.writeNullable(fork, Version::writeTo).writeBoolean(dependsOnForeignChanges);
-  }
-
-  /** Makes {@link #fork} at most {@code position}. */
-  public void lowerFork(Version position) {
-    fork = fork == null ? position : Version.min(fork, position);
+    writer.writeBoolean(hasQuarantinedKeys);
   }
 
   /** Makes {@link #grouping} at least as coarse as {@code minimum}. */

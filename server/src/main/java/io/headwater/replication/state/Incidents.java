@@ -2,35 +2,64 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.partition.PartitionState;
 import io.headwater.record.Epochs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The part of {@link ReplicationState} that describes the {@link UnresolvedWriteTable}. */
+/** The part of {@link ReplicationState} that describes the table of {@link UnresolvedWrite}s. */
 public final class Incidents {
   private final List<Incident> incidents = new ArrayList<>();
 
-  /** The epoch of the lost writes of this site's last period as the source, if it ended in any. */
+  /**
+   * The lowest epoch of the lost writes of this site's last divergence, or {@link Epochs#NONE} if
+   * it has since handed the source over without a loss.
+   */
   public long currentEpoch = Epochs.NONE;
 
-  /** Set until all lost writes of {@link #currentEpoch} are in the table. */
+  /** Set until all lost writes of that divergence are in the table. */
   public @Nullable ExportProgress export;
 
-  /** Whether {@link LostWriteMigration} has found nothing to move in this Raft term. Not stored. */
+  /**
+   * The partition's epoch when it was upgraded from a release before 0.4.0, or {@link Epochs#NONE}.
+   */
+  public long upgradeEpoch = Epochs.NONE;
+
+  private CommandCounts lastCommand = CommandCounts.createEmpty(0);
+
+  /** Whether no lost write of release 0.1.0 was left to move in this Raft term. Not stored. */
   public boolean migrated;
 
+  /** {@code formatVersion} is that of the replication state. */
   public static Incidents readFrom(ByteReader reader, int formatVersion) {
     var result = new Incidents();
-    result.incidents.addAll(reader.readList(Incident::readFrom));
+    result.incidents.addAll(reader.readList(input -> Incident.readFrom(input, formatVersion)));
     result.currentEpoch = reader.readVarint();
-    result.export = reader.readNullable(input -> ExportProgress.readFrom(input, formatVersion));
+    if (formatVersion < 4) {
+      result.export =
+          reader.readNullable(
+              input ->
+                  ExportProgress.readEarlierFormat(
+                      input,
+                      result.getOrCreateIncident(UnresolvedWrite.Kind.LOST, result.currentEpoch)));
+    } else {
+      result.export = reader.readNullable(ExportProgress::readFrom);
+      result.upgradeEpoch = reader.readVarint();
+      result.lastCommand =
+          Objects.requireNonNullElse(
+              reader.readNullable(CommandCounts::readFrom), result.lastCommand);
+    }
     return result;
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeList(incidents, Incident::writeTo).writeVarint(currentEpoch);
-    writer.writeNullable(export, ExportProgress::writeTo);
+    writer.writeNullable(export, ExportProgress::writeTo).writeVarint(upgradeEpoch);
+    writer.writeNullable(
+        lastCommand.equals(CommandCounts.createEmpty(0)) ? null : lastCommand,
+        CommandCounts::writeTo);
   }
 
   public Incident getOrCreateIncident(UnresolvedWrite.Kind kind, long epoch) {
@@ -54,15 +83,42 @@ public final class Incidents {
         .toList();
   }
 
-  /** Call this only while {@link #export} is null. */
-  public void subtractWrites(UnresolvedWrite.Kind kind, long epoch, long writeCount) {
+  /**
+   * Records that the command {@code commandId} has removed {@code writeCount} rows, which include
+   * {@code unknownOutcomeCount}; see {@link CommandCounts}.
+   */
+  public void subtractWrites(
+      long commandId,
+      UnresolvedWrite.Kind kind,
+      long epoch,
+      long writeCount,
+      long unknownOutcomeCount) {
     getOrCreateIncident(kind, epoch).writeCount -= writeCount;
     removeEmptyIncidents();
+    CommandCounts counts = getCommandCounts(commandId);
+    long lostWriteCount = kind == UnresolvedWrite.Kind.LOST ? writeCount - unknownOutcomeCount : 0;
+    lastCommand =
+        new CommandCounts(
+            commandId,
+            counts.lostWriteCount() + lostWriteCount,
+            counts.conflictCount() + (kind == UnresolvedWrite.Kind.CONFLICT ? writeCount : 0),
+            counts.unknownOutcomeCount() + unknownOutcomeCount,
+            counts.preUpgradeCount() + (epoch < upgradeEpoch ? lostWriteCount : 0));
   }
 
-  public UnresolvedWrite.Counts countWrites() {
+  /** Returns what {@code commandId} has removed, at this leader and at earlier ones. */
+  public CommandCounts getCommandCounts(long commandId) {
+    return lastCommand.commandId() == commandId
+        ? lastCommand
+        : CommandCounts.createEmpty(commandId);
+  }
+
+  /** Returns the counts of a partition that is in {@code partition}. */
+  public UnresolvedWrite.Counts countWrites(PartitionState partition) {
     return new UnresolvedWrite.Counts(
-        countWrites(UnresolvedWrite.Kind.LOST), countWrites(UnresolvedWrite.Kind.CONFLICT));
+        countWrites(UnresolvedWrite.Kind.LOST),
+        countWrites(UnresolvedWrite.Kind.CONFLICT),
+        partition.getQuarantinedKeyCount());
   }
 
   public long countWrites(UnresolvedWrite.Kind kind) {
@@ -71,6 +127,10 @@ public final class Incidents {
       writeCount += incident.kind == kind ? incident.writeCount : 0;
     }
     return writeCount;
+  }
+
+  public long countAllWrites() {
+    return countWrites(UnresolvedWrite.Kind.LOST) + countWrites(UnresolvedWrite.Kind.CONFLICT);
   }
 
   /** Returns whether some lost write may have to be checked against the source's tombstones. */
@@ -83,19 +143,25 @@ public final class Incidents {
     return !migrated || export != null;
   }
 
-  public boolean isCurrent(Incident incident) {
-    return incident.kind == UnresolvedWrite.Kind.LOST && incident.epoch == currentEpoch;
+  /** Returns whether an apply without an epoch repeats the writes of {@code incident}. */
+  public boolean isSelectedByDefault(Incident incident) {
+    return isCurrent(incident) || incident.hasQuarantinedKeys;
   }
 
-  /** The site is the source again, so its lost writes now belong to an earlier incident. */
-  public void closeCurrentIncident() {
-    if (export != null) {
-      getOrCreateIncident(UnresolvedWrite.Kind.LOST, currentEpoch)
-          .coarsenGrouping(Incident.Grouping.INCOMPLETE_SLOTS);
-      export = null;
-    }
-    currentEpoch = Epochs.NONE;
+  /** Call this when all keys leave the quarantine although their rows stay. */
+  public void forgetQuarantinedKeys() {
+    incidents.forEach(incident -> incident.hasQuarantinedKeys = false);
+  }
+
+  public void endExport() {
+    export = null;
     removeEmptyIncidents();
+  }
+
+  private boolean isCurrent(Incident incident) {
+    return incident.kind == UnresolvedWrite.Kind.LOST
+        && currentEpoch != Epochs.NONE
+        && incident.epoch >= currentEpoch;
   }
 
   private void removeEmptyIncidents() {

@@ -56,6 +56,7 @@ public final class SinkRecord {
   public long lostWriteCount;
 
   public long conflictCount;
+  public long quarantinedKeyCount;
 
   /**
    * False while every delete since this site became the source has left a tombstone that is kept
@@ -79,6 +80,7 @@ public final class SinkRecord {
     record.runs = reader.readList(input -> new Run(input.readLong(), Version.readFrom(input)));
     record.lostWriteCount = reader.readVarint();
     record.conflictCount = reader.readVarint();
+    record.quarantinedKeyCount = reader.readVarint();
     record.tombstonesReleased = reader.readBoolean();
     record.inheritedSequence = reader.readVarint();
     record.learner = reader.readBoolean();
@@ -95,7 +97,8 @@ public final class SinkRecord {
     writer.writeVarint(overflowCount).writeVarint(fullsyncCount).writeVarint(fullsyncKeysSent);
     writer.writeVarint(lastFullsyncMillis).writeVarint(resetId);
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
-    writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeBoolean(tombstonesReleased);
+    writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeVarint(quarantinedKeyCount);
+    writer.writeBoolean(tombstonesReleased);
     writer.writeVarint(inheritedSequence).writeBoolean(learner);
   }
 

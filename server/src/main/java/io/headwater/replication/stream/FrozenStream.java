@@ -12,7 +12,9 @@ public final class FrozenStream implements RepairStream, RepairStream.Insertion 
 
   public FrozenStream(SinkMessage.CopyRequest request, long heapShareBytes) {
     this.request = request;
-    this.gaps = new GapTracker(request.coverage().createCopy(), request.position(), heapShareBytes);
+    this.gaps =
+        new GapTracker(
+            request.coverage().createCopy(), request.position().version(), heapShareBytes);
   }
 
   @Override
@@ -32,7 +34,7 @@ public final class FrozenStream implements RepairStream, RepairStream.Insertion 
 
   @Override
   public Version getPosition() {
-    return request.position();
+    return request.position().version();
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The sink's side of a session's real-time stream: its changes, marks and skips. */
@@ -61,21 +60,26 @@ public final class StreamReceiver {
    * Returns the supplier of the acknowledgement of the evaluated state, for the packets below
    * {@code endOffset}. Call it once that state is applied.
    */
-  public Supplier<SinkMessage.Ack> prepareAck(long endOffset, BooleanSupplier needsTombstones) {
+  public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
 
     boolean learner = state.learner;
+    var lostWrites =
+        new SinkMessage.LostWriteReport(
+            state.incidents.export != null,
+            state.incidents.needsTombstones(),
+            state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
+            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
+            context.leader().getState().getQuarantinedKeyCount());
     return () ->
         new SinkMessage.Ack(
             endOffset,
             position,
             completePosition,
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
-            needsTombstones.getAsBoolean(),
-            state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
-            state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
-            learner);
+            learner,
+            lostWrites);
   }
 
   /** Returns false if {@code stream} opened a gap that the source does not know of. */

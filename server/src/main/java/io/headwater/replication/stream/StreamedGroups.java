@@ -4,7 +4,6 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.Role;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
@@ -49,7 +48,7 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
 
       PartitionState partition = context.leader().getState();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
-      finishExport();
+      finishRejoining();
     }
   }
 
@@ -59,14 +58,11 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
     batches.requireEntry();
   }
 
-  /** Ends a former source's export, with the current batch, once its last key is listed. */
-  public void finishExport() {
+  /** Makes a former source without a gap an ordinary sink, with the current batch. */
+  public void finishRejoining() {
     ReplicationState state = context.state();
-    if ((state.incidents.export != null || !state.takeover.ownEpochs.isEmpty())
-        && !state.coverage.hasGap()
-        && context.leader().getState().isSettled()) {
+    if (!state.takeover.ownEpochs.isEmpty() && !state.coverage.hasGap()) {
       state.takeover.ownEpochs.clear();
-      LostWriteExporter.finishExport(context);
       batches.requireEntry();
     }
   }

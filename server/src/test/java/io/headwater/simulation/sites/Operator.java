@@ -8,6 +8,7 @@ import io.headwater.cluster.operations.SinkResetReport;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedProcess;
@@ -238,7 +239,7 @@ final class Operator {
         site.applyPeriod);
   }
 
-  CompletableFuture<UnresolvedWrite.Counts> discardLostWrites(Site site) {
+  CompletableFuture<DiscardResult> discardLostWrites(Site site) {
     deployment.log.traceEvent(() -> "discard the lost writes of " + site);
     return trackEndTime(
         submitCommand(
