@@ -100,7 +100,10 @@ public final class PartitionMigration {
                   /* marked= */ true,
                   /* groupId= */ 0,
                   /* superseded= */ true,
-                  null));
+                  /* replacedBy= */ null,
+                  /* quarantined= */ false,
+                  /* uncertain= */ false,
+                  /* fork= */ null));
         });
   }
 
