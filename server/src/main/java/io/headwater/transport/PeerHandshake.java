@@ -19,7 +19,7 @@ import io.headwater.transport.PeerNetwork.Channel;
 record PeerHandshake(
     String siteName, int senderNodeId, int receiverNodeId, Channel channel, long siteId) {
   private static final int MAGIC = 0x48575052;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   @SuppressWarnings("EnumOrdinal") // Reordering the channels requires a new FORMAT_VERSION.
   byte[] encode() {

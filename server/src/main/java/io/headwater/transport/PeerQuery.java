@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class PeerQuery implements Network.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerQuery.class);
   private static final int MAGIC = 0x48575051;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final String address;

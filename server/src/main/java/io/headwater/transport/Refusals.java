@@ -26,7 +26,8 @@ public final class Refusals {
     return switch (handshakeVersion) {
       case "1", "2" -> "Headwater 0.1.0";
       case "3" -> "Headwater 0.2.0";
-      case "4" -> "Headwater " + Release.VERSION;
+      case "4" -> "Headwater 0.3.0";
+case "5" -> "Headwater " + Release.VERSION;
       default -> "a release with handshake version " + handshakeVersion;
     };
   }

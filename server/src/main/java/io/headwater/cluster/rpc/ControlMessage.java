@@ -11,7 +11,7 @@ import java.util.List;
  * components in order, in the encodings of {@link ByteWriter}.
  */
 public sealed interface ControlMessage {
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   /** The sender leads {@code groupId} in {@code term}. */
   record Claim(int groupId, long term, boolean serving) {}

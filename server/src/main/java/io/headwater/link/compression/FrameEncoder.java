@@ -29,7 +29,7 @@ public final class FrameEncoder implements AutoCloseable {
   /** The limit on the number of packets plus statements of a frame. */
   static final int MAX_FRAME_ENTRIES = 1 << 20;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** A connection allocates its large models when it has carried this many bytes. */
   private static final int LARGE_MODEL_THRESHOLD_BYTES = 512 << 10;

@@ -23,13 +23,11 @@ final class StatementModel {
   private static final int HAS_KEY = 1 << 2;
   private static final int HAS_BASE = 1 << 3;
   private static final int HAS_CHECKSUM = 1 << 4;
-
-  private static final int HAS_PAYLOAD = 1 << 6;
-  private static final int IS_NEXT_VERSION = 1 << 7;
+  private static final int HAS_PAYLOAD = 1 << 5;
+  private static final int IS_NEXT_VERSION = 1 << 6;
 
   private static final int FLAGS_CONTEXT = 1;
   private static final int VERSION_CONTEXT = 2;
-
   private static final int BASE_CONTEXT = 4;
   private static final int KEY_CONTEXT = 5;
   private static final int PAYLOAD_CONTEXT = 6;

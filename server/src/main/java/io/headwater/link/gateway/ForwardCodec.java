@@ -25,10 +25,9 @@ final class ForwardCodec {
   private static final List<Statement.Kind> KINDS = List.of(Statement.Kind.values());
   private static final int KIND_MASK = 3;
   private static final int HAS_KEY = 4;
-
-  private static final int HAS_BASE_VERSION = 16;
-  private static final int HAS_CHECKSUM = 32;
-  private static final int IS_TRANSACTIONAL = 64;
+  private static final int HAS_BASE_VERSION = 8;
+  private static final int HAS_CHECKSUM = 16;
+  private static final int IS_TRANSACTIONAL = 32;
 
   private ForwardCodec() {}
 

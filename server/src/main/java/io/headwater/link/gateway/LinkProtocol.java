@@ -36,7 +36,7 @@ final class LinkProtocol {
   static final int CHUNK_HEADER_BYTES = 1;
 
   private static final int MAGIC = 0x48574C4B;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** The first message of a connection; {@code relay} enables reports and references. */
   record Handshake(String senderSite, String gatewaySite, int partitionCount, boolean relay) {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PacketRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PacketRouter.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int PACKETS = 0;
   private static final int DRAIN_REQUEST = 1;
   private static final int CAP_USAGE = 2;

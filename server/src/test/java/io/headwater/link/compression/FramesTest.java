@@ -205,7 +205,7 @@ class FramesTest {
           encoder.encodeFrame(createPackets(new byte[] {0, (byte) index}), Effort.FAST));
       previous = text;
     }
-    assertThat(checksum.getValue()).isEqualTo(4273187632L);
+    assertThat(checksum.getValue()).isEqualTo(1291391452L);
   }
 
   @Test
