@@ -132,7 +132,6 @@ final class RestoreCommand extends AdminCommand {
       if (status.path("accepting_writes").asBoolean()) {
         return status;
       }
-
       progress.reportProgress(() -> "taking newer records from the sinks\n" + formatSinks(status));
       Thread.sleep(POLL_PERIOD);
     }

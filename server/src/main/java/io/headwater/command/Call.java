@@ -39,7 +39,6 @@ final class Call extends Arguments {
       throw new CommandException(
           "WRONGTYPE Operation against a key holding the wrong kind of value");
     }
-
     return record;
   }
 

@@ -84,7 +84,6 @@ public final class StagedKeyspace implements Keyspace {
     if (changes == null) {
       changes = LinkedHashMap.newLinkedHashMap(1);
     }
-
     byte[] previous = changes.put(key, record);
     changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
     if (changes.size() > KeyValueService.MAX_OPERATION_KEYS) {

@@ -127,10 +127,8 @@ public record Change(
   private void writeTo(ByteWriter writer, long epoch) {
     writer.writeEnum(kind).writeSizedBytes(key.getBytes());
     version.writeRelative(writer, epoch);
-
     writer.writeByte(
         (transactional ? 0 : SINGLE_KEY_FLAG) | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0));
-
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
     writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
     if (inflatedDelta != null) {

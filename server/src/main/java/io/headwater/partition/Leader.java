@@ -53,7 +53,6 @@ public final class Leader implements KeyStates {
   private byte @Nullable [] replicationState;
   private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
-
   private long entryBytes;
   private long restoredCopyId;
 
@@ -126,7 +125,6 @@ public final class Leader implements KeyStates {
   /** {@code delta} is the result of {@link #encodeDelta} for the key's evaluated state. */
   void writeRecord(
       Key key, byte @Nullable [] record, byte @Nullable [] delta, boolean transactional) {
-
     Version version = state.position().getNext();
 
     KeyMetadata replaced = getKeyMetadata(key);
@@ -277,7 +275,6 @@ public final class Leader implements KeyStates {
     rows = new ArrayList<>();
     replicationState = null;
     queued = false;
-
     entryBytes = 0;
     restoredCopyId = 0;
     loadedStates.clear();

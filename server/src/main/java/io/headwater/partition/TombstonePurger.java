@@ -71,7 +71,6 @@ public final class TombstonePurger {
 
   private final Leader leader;
   private final LongSupplier maxBytes;
-
   private final LeaderPermit permit;
   private boolean committing;
   private long nextPurgeNanos;
@@ -79,7 +78,6 @@ public final class TombstonePurger {
   public TombstonePurger(Leader leader, LongSupplier maxBytes) {
     this.leader = leader;
     this.maxBytes = maxBytes;
-
     this.nextPurgeNanos = getNanoTime();
     this.permit = leader.getReplica().getContext().permits().purgeBacklog;
   }
@@ -124,7 +122,6 @@ public final class TombstonePurger {
     for (Key key : keys) {
       KeyMetadata current = leader.getKeyMetadata(key);
       if (current != null && current.isTombstone() && batch.isPurgeable(current.version())) {
-
         leader.changeKey(key, null, null);
         leader.setState(leader.getState().withPurgedThrough(current.version()));
       }

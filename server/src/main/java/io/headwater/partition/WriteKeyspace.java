@@ -233,7 +233,6 @@ final class WriteKeyspace implements Keyspace {
     if (beginsFlush) {
       listener.onFlush();
     }
-
     // A change can depend on a key that the operation has only read, or has left unchanged.
     boolean transactional = atomic && accessesSeveralKeys;
     stagedRecords.forEach(
@@ -253,7 +252,6 @@ final class WriteKeyspace implements Keyspace {
 
   private void stageRecord(Key key, byte @Nullable [] record) {
     recordAccess(key);
-
     stagedRecords.put(key, record);
   }
 

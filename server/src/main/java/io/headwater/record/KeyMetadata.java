@@ -65,7 +65,6 @@ public record KeyMetadata(
   }
 
   public void writeTo(ByteWriter writer) {
-
     boolean expires = expiryMillis != Records.NO_EXPIRY;
     boolean hasEarlierTransaction = !isTransactional() && !lastTransaction.equals(Version.ZERO);
     writer.writeVarint(recordBytes);
@@ -74,7 +73,6 @@ public record KeyMetadata(
             | (isTransactional() ? 0 : SINGLE_KEY_FLAG)
             | (hasEarlierTransaction ? EARLIER_TRANSACTION_FLAG : 0));
     version.writeTo(writer);
-
     if (hasEarlierTransaction) {
       lastTransaction.writeRelative(writer, version.epoch());
     }

@@ -30,12 +30,10 @@ final class InboundHandshake {
 
   private final SessionScope scope;
   private final InboundBatches batches;
-
   private final boolean reset;
   private final ReplicationState state;
   private SourceMessage.@Nullable Open open;
   private SinkMessage.@Nullable Hello hello;
-
   private boolean started;
 
   InboundHandshake(
@@ -51,7 +49,6 @@ final class InboundHandshake {
 
     this.scope = scope;
     this.batches = batches;
-
     this.reset = reset;
     this.state = context.state();
   }

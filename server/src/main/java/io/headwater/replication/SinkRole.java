@@ -38,7 +38,6 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
   private int confirmingSinksHash;
-
   private long lastPacketNanos;
   private boolean resetSent;
 
@@ -49,7 +48,6 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.completeThrough =
         Watermark.convertWallTime(context.state().sink.completeThroughMillis, context.getClock());
-
     this.lastPacketNanos = context.getNanoTime();
     this.continuity = new SessionContinuity(context);
     if (!context.state().learner

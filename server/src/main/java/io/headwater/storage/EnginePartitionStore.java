@@ -358,7 +358,6 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
     List<Mutation> mutations = new ArrayList<>();
     for (Table table : Table.values()) {
-
       Section section = Section.getSection(table);
       mutations.add(
           new Mutation.DeleteRange(

@@ -25,7 +25,6 @@ final class PacketChecksum {
         Key key = statement.key();
         stream.putInt(statement.kind().name().hashCode()).putLong(key == null ? 0 : key.getHash());
         putVersion(statement.version(), stream);
-
         putVersion(statement.baseVersion(), stream);
         stream.putOptionalInt(statement.checksum()).putByteArray(statement.payload());
         stream.putBoolean(statement.transactional());

@@ -70,7 +70,6 @@ final class StatementModel {
         (flags & IS_NEXT_VERSION) != 0
             ? previous.getNext()
             : codeVersion(VERSION_CONTEXT, flags, previous, statement.version());
-
     Version base = statement.baseVersion();
     if ((flags & HAS_BASE) != 0) {
       base = codeVersion(BASE_CONTEXT, flags, version, base == null ? Version.ZERO : base);

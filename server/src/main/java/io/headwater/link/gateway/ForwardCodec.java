@@ -52,7 +52,6 @@ final class ForwardCodec {
   private static void writeStatement(Statement statement, ByteWriter writer) {
     Key key = statement.key();
     Version baseVersion = statement.baseVersion();
-
     writer.writeByte(
         statement.kind().ordinal()
             | (key != null ? HAS_KEY : 0)
@@ -63,7 +62,6 @@ final class ForwardCodec {
       writer.writeSizedBytes(key.getBytes());
     }
     statement.version().writeTo(writer);
-
     if (baseVersion != null) {
       baseVersion.writeTo(writer);
     }

@@ -70,7 +70,6 @@ public final class SinkRecord {
     record.streamPosition = Version.readFrom(reader);
     record.completeThroughMillis = reader.readVarint();
     record.backlogDropped = reader.readBoolean();
-
     record.aheadOfSource = reader.readBoolean();
     record.overflowCount = reader.readVarint();
     record.fullsyncCount = reader.readVarint();

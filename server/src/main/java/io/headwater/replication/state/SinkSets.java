@@ -20,7 +20,6 @@ public final class SinkSets {
 
   /** Returns the voters that have confirmed every change through {@code position}. */
   public static Set<String> listCompleteSinks(ReplicationState state, Version position) {
-
     return state.source.sinks.entrySet().stream()
         .filter(sink -> !sink.getValue().learner)
         .filter(sink -> !position.isAfter(sink.getValue().completePosition))

@@ -45,7 +45,6 @@ public final class SourceState {
   public SinkRecord addSink(String sinkName, Version position) {
     SinkRecord record = new SinkRecord();
     SinkRecord removed = removedSinks.remove(sinkName);
-
     if (removed != null) {
       record.runs = removed.runs;
       record.streamPosition = removed.streamPosition;

@@ -63,7 +63,6 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
     Version position = context.leader().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
-
     boolean learner = state.learner;
     var lostWrites =
         new SinkMessage.LostWriteReport(
@@ -113,7 +112,6 @@ public final class StreamReceiver {
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.leader().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
-
     Watermark time =
         Watermark.convertNanoTime(
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
@@ -125,7 +123,6 @@ public final class StreamReceiver {
       }
     }
     if (mark.confirmedDistance() > 0) {
-
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }

@@ -62,7 +62,6 @@ public final class StreamSender implements RepairStream {
 
   private final LeaderContext context;
   private final SendWindow window;
-
   private final GapTracker gaps;
   private final SinkRecord record;
   private final QueueBuffer buffer;
@@ -90,7 +89,6 @@ public final class StreamSender implements RepairStream {
       SinkRecord record,
       Version start,
       SinkMessage.Hello hello) {
-
     this.context = context;
     this.window = window;
     this.gaps = new GapTracker(hello.coverage(), start, context.getConfig().heapShareBytes());
@@ -162,10 +160,8 @@ public final class StreamSender implements RepairStream {
     if (sending || !(urgent || blocked || batchDue)) {
       return;
     }
-
     blocked = false;
     sending = true;
-
     if (batchDue) {
       lastBatchNanos = context.getNanoTime();
     }
@@ -218,7 +214,6 @@ public final class StreamSender implements RepairStream {
 
   private void skipStream(Version position) {
     gaps.recordSkip(sentPosition, position);
-
     window.sendMessage(new SourceMessage.Skip(position));
     sentVersions.clear();
     sentPosition = position;
@@ -231,7 +226,6 @@ public final class StreamSender implements RepairStream {
     boolean hasGap = gaps.getCoverage().hasGap();
     long firstSequence = sentPosition.sequence();
     List<Statement> statements = new ArrayList<>();
-
     int checksum = 0;
     long recordBytes = 0;
     long rowBytes = 0;
@@ -242,7 +236,6 @@ public final class StreamSender implements RepairStream {
       ChangeQueue.Row row = buffer.removeRow();
       rowBytes += row.byteCount();
       sentPosition = row.getEndPosition();
-
       for (Change change : row.changes()) {
         boolean withheld = hasGap && gaps.withholdChange(change);
         if (!withheld) {

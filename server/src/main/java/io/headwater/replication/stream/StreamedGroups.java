@@ -41,11 +41,9 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
       return;
     }
     batches.requireEntry();
-
     new GroupRepairs(context).publishGroups(range.getSlotGroups());
     context.getPositions().closeGap(range);
     if (!state.coverage.hasGap()) {
-
       PartitionState partition = context.leader().getState();
       context.leader().setState(partition.withRole(Role.SINK, partition.position()));
       finishRejoining();

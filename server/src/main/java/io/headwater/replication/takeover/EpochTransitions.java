@@ -147,7 +147,6 @@ public final class EpochTransitions {
                 slotGroup ->
                     state.hasPosition(slotGroup) ? positions.getExactPosition(slotGroup) : origin),
             state.sink.sourceTime);
-
     state.epoch = epoch;
     state.sourceSite = context.getConfig().siteName();
     state.groups =
