@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.keyspace.Failure;
 import io.headwater.partition.Role;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.util.ArrayList;
@@ -192,6 +193,10 @@ final class Clients {
       return;
     }
     operation.completedNanos = deployment.simulator.getNanoTime();
+    if (operation.failure == Failure.DIVERGED) {
+      deployment.log.countEvent("diverged keys refused");
+      NoRefusalWithoutForce.checkRefusal(history, operation.partitionLog, operation);
+    }
     if (operation.succeeded) {
       operation.partitionLog.unappliedWrites.runWhenApplied(
           operation, () -> checkAgainstHistory(operation));

@@ -20,7 +20,7 @@ final class CommitHistory {
   final RunLog log;
   final List<PartitionHistory> partitions = new ArrayList<>();
   final DurableLinearizableSource durability;
-  final LossWithinReportedWindow loss = new LossWithinReportedWindow(this);
+  final LossWithinReportedWindow loss;
   final AtomicTransactions transactions = new AtomicTransactions(this);
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
   final NoSilentLoss silentLoss = new NoSilentLoss(this);
@@ -43,6 +43,7 @@ final class CommitHistory {
     this.parameters = parameters;
     this.log = log;
     durability = new DurableLinearizableSource(this, wallTimeOriginMillis);
+    loss = new LossWithinReportedWindow(this, wallTimeOriginMillis);
     replacedValues = new NoReplacedValueReturns(log);
     for (int index = 0; index < parameters.partitionCount(); index++) {
       partitions.add(new PartitionHistory(index, parameters, sites));

@@ -2,7 +2,6 @@ package io.headwater.simulation.sites;
 
 import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.partition.Role;
 import io.headwater.record.Key;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -10,7 +9,6 @@ import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,18 +17,15 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Promise 2. Once all faults have ended, the sites agree on one source, every sink streams, and 2 s
- * after the last write every replica of every site returns the source's record for every key. A
- * sink may need {@code sink reset} only if, in the partition of the key that the refusal names,
- * some replica's tombstones really exceeded their bound or an earlier reset discarded some, or if
- * none were kept for that sink before its {@code sink add}.
+ * Promise 2. Once all faults have ended, and with only the commands of {@link RecoveryRunbook},
+ * exactly one site accepts writes and every other one streams from it as a voter. After {@code
+ * lost-writes apply} or {@code discard} no key is quarantined, and 2 s after the last write every
+ * replica of every site returns the source's record for every key.
  */
 final class Convergence {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
-  private static final long RESET_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long FAILOVER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
   /** A removed node can exit before it answers; the query is then repeated. */
@@ -38,47 +33,74 @@ final class Convergence {
 
   private final Deployment deployment;
   private final CommitHistory history;
-  private final Map<Site, Long> resetTimesNanos = new HashMap<>();
+  private final RecoveryRunbook runbook;
   private final long startNanos;
 
+  private boolean applyEnabled = true;
+  private Site source;
   private String obstacle = "";
 
   Convergence(Deployment deployment) {
     this.deployment = deployment;
     this.history = deployment.history;
+    this.runbook = new RecoveryRunbook(deployment);
     this.startNanos = deployment.simulator.getNanoTime();
+  }
+
+  /** Keeps the operator from applying lost writes, so that a test can list them afterwards. */
+  Convergence disableApply() {
+    applyEnabled = false;
+    return this;
   }
 
   /** Runs the final phase, which starts when all faults have ended. */
   void checkConvergence() {
-    Site source = waitUntilStreaming();
+    var _ = waitUntilStreaming();
     deployment.clients.stopLoad();
-    compareReplicas(source);
+    compareRecords();
     history.durability.checkEarlyReads();
     for (Site site : deployment.sites) {
-      List<UnresolvedWrite> exported =
-          history.partitions.getFirst().epochs.size() > 1
-              ? deployment.operator.listLostWrites(site)
-              : List.of();
-      history.silentLoss.checkList(site, exported);
-      if (!exported.isEmpty() && !site.equals(source) && deployment.random.nextBoolean()) {
-        deleteAbsentKeys(source, exported);
+      List<UnresolvedWrite> lostWrites = deployment.operator.listLostWrites(site);
+      history.silentLoss.checkList(site, lostWrites);
+      if (applyEnabled
+          && !lostWrites.isEmpty()
+          && !site.equals(source)
+          && deployment.random.nextBoolean()) {
+        deleteAbsentKeys(lostWrites);
         deployment
             .operator
             .awaitResult(
                 deployment.operator.applyLostWrites(site, deployment.random.nextInt(4) == 0))
             .ifPresent(_ -> deployment.log.countEvent("lost-write applications"));
-        compareReplicas(source);
+        compareRecords();
+      }
+      if (hasQuarantinedKey(site)) {
+        discardQuarantinedKeys(site);
       }
     }
+    compareReplicas();
     history.transactions.checkFinalState();
-
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
   }
 
+  private boolean hasQuarantinedKey(Site site) {
+    return history.partitions.stream()
+        .flatMap(partition -> partition.keys.stream())
+        .anyMatch(key -> key.isQuarantined(site));
+  }
+
+  private void discardQuarantinedKeys(Site site) {
+    var discard = deployment.operator.discardLostWrites(site, /* partial= */ false);
+    if (deployment.operator.awaitResult(discard).isEmpty() || hasQuarantinedKey(site)) {
+      deployment.log.reportViolation(
+          Convergence.class,
+          "%s still refuses keys after lost-writes discard: %s".formatted(site, discard));
+    }
+  }
+
   /** Gives {@code lost-writes apply} deletes to preserve that change nothing at the source. */
-  private void deleteAbsentKeys(Site source, List<UnresolvedWrite> lostWrites) {
+  private void deleteAbsentKeys(List<UnresolvedWrite> lostWrites) {
     for (UnresolvedWrite write : lostWrites) {
       KeyHistory key = history.getKey(new Key(write.key()));
       SiteNode leader = source.findLeader(key.partition, deployment.random);
@@ -92,7 +114,7 @@ final class Convergence {
   /** Returns the source once all sites report that every sink streams in its epoch. */
   Site waitUntilStreaming() {
     waitUntil(this::isStreaming);
-    return history.findNewestSource();
+    return source;
   }
 
   private void waitUntil(BooleanSupplier condition) {
@@ -107,48 +129,82 @@ final class Convergence {
 
   private boolean isStreaming() {
     boolean idle = deployment.operator.isIdle();
-    addMissingSinks();
-    replaceLostSource();
-    Site source = history.findNewestSource();
-    SiteStatus status = source == null ? null : getStatus(source);
-
-    if (status == null
-        || !status.acceptingWrites()
-        || status.draining()
-        || status.sinks().size() < deployment.sites.size() - 1) {
-      obstacle = source + " accepts no writes: " + status;
-      if (status != null
-          && !history.hasData(source)
-          && status.sinks().size() == deployment.sites.size() - 1) {
-        // A restored source waits even for a refused sink.
-        repairSinks(source, status);
-      }
+    Map<Site, SiteStatus> statuses = new LinkedHashMap<>();
+    for (Site site : deployment.sites) {
+      deployment
+          .operator
+          .awaitResult(deployment.operator.requestStatus(site), QUERY_TIMEOUT)
+          .ifPresent(status -> statuses.put(site, status));
+    }
+    source = runbook.findSource(statuses);
+    obstacle = findObstacle(statuses);
+    if (obstacle != null) {
+      runbook.runCommands(statuses);
       return false;
     }
-    for (SiteStatus.Sink report : status.sinks()) {
-      if (!isCurrent(report.progress())) {
-        obstacle = source + " reports " + report;
-        repairSinks(source, status);
-        return false;
-      }
+    obstacle = "an operator's command has not completed";
+    return deployment.sites.stream().allMatch(this::isSettled) && idle;
+  }
+
+  /** Returns null if all sites report one source, whose sinks are all current voters. */
+  private String findObstacle(Map<Site, SiteStatus> statuses) {
+    if (source == null) {
+      return "no site accepts writes: "
+          + statuses.values().stream().map(Convergence::describeStatus).toList();
+    }
+    SiteStatus status = statuses.get(source);
+    if (status.draining()
+        || status.sinks().size() < deployment.sites.size() - 1
+        || (status.promotion() != null && status.promotion().revocable())
+        || !status.sinks().stream().allMatch(sink -> sink.member() && isCurrent(sink.progress()))) {
+      return statuses.values().stream().map(Convergence::describeStatus).toList().toString();
     }
     for (Site site : deployment.sites) {
-      SiteStatus own = site.equals(source) ? status : getStatus(site);
-      if (own == null
-          || !own.epochId().equals(status.epochId())
-          || (own.upstream() != null && !isCurrent(own.upstream()))
-          || own.nodes().stream()
-              .anyMatch(
-                  node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
-        obstacle = site + " reports " + own;
-        return false;
+      SiteStatus own = statuses.get(site);
+      if (own == null) {
+        return site + " reports no status";
       }
-      if (!isSettled(site)) {
-        return false;
+      if (!own.epochId().equals(status.epochId())
+          || !own.voter()
+          || own.acceptingWrites() != site.equals(source)
+          || (own.upstream() != null && !isCurrent(own.upstream()))) {
+        return describeStatus(own) + " beside " + describeStatus(status);
+      }
+      if (own.nodes().stream()
+          .anyMatch(node -> node.report() == null || node.report().recoveringReplicaCount() > 0)) {
+        return site + " reports " + own.nodes();
       }
     }
-    obstacle = "an operator's command has not completed";
-    return idle;
+    return null;
+  }
+
+  private static String describeStatus(SiteStatus status) {
+    return "%s %s of epoch=%s source=%s voter=%b%s%s%s %s"
+        .formatted(
+            status.site(),
+            status.role(),
+            status.epochId(),
+            status.source(),
+            status.voter(),
+            status.draining() ? " draining" : "",
+            status.promotion() != null && status.promotion().revocable() ? " revocable" : "",
+            status.waiting() == null ? "" : " " + status.waiting(),
+            status.upstream() != null
+                ? describeProgress(status.upstream())
+                : status.sinks().stream().map(Convergence::describeSink).toList());
+  }
+
+  private static String describeSink(SiteStatus.Sink sink) {
+    return "%s member=%b %s%s"
+        .formatted(
+            sink.name(),
+            sink.member(),
+            describeProgress(sink.progress()),
+            sink.waiting() == null ? "" : " " + sink.waiting());
+  }
+
+  private static String describeProgress(SiteStatus.Progress progress) {
+    return "%s lag=%.1f '%s'".formatted(progress.state(), progress.lagSeconds(), progress.cause());
   }
 
   /** Returns whether every membership change has ended and every removed node has exited. */
@@ -171,47 +227,6 @@ final class Convergence {
         && list.nodes().size() == site.nodes.size();
   }
 
-  /**
-   * Adds the sites that an operator has removed, or failed to add, at each source that lacks them.
-   */
-  private void addMissingSinks() {
-    for (Site source : deployment.sites) {
-      List<Site> sinks =
-          deployment.getOtherSites(source).stream().filter(site -> site.membershipChanged).toList();
-      SiteStatus status =
-          sinks.isEmpty() || history.getLog(source, 0).role != Role.SOURCE
-              ? null
-              : getStatus(source);
-      for (Site sink : sinks) {
-        if (status != null
-            && status.sinks().stream().noneMatch(report -> report.name().equals(sink.name))) {
-          deployment.operator.addSink(source, sink);
-        }
-      }
-    }
-  }
-
-  /** Promotes a sink that still names a source which has lost its disks. */
-  private void replaceLostSource() {
-    long nowNanos = deployment.simulator.getNanoTime();
-    if (nowNanos - Math.max(startNanos, deployment.operator.getLastTakeoverNanos())
-        < FAILOVER_TIMEOUT_NANOS) {
-      return;
-    }
-    for (Site lost : deployment.sites) {
-      if (lost.dataLossNanos < 0 || history.getLog(lost, 0).role == Role.SOURCE) {
-        continue;
-      }
-      for (Site sink : deployment.getOtherSites(lost)) {
-        SiteStatus status = getStatus(sink);
-        if (status != null && lost.name.equals(status.source()) && history.hasData(sink)) {
-          deployment.operator.awaitResult(deployment.operator.promoteSite(sink, 0));
-          return;
-        }
-      }
-    }
-  }
-
   /** A lag that reaches back into a fault does not show that the link has recovered. */
   private boolean isCurrent(SiteStatus.Progress progress) {
     return progress.state() == State.STREAMING
@@ -219,47 +234,19 @@ final class Convergence {
             < Math.min(MAX_LAG.toNanos(), deployment.simulator.getNanoTime() - startNanos);
   }
 
-  private SiteStatus getStatus(Site site) {
-    return deployment
-        .operator
-        .awaitResult(deployment.operator.requestStatus(site), QUERY_TIMEOUT)
-        .orElse(null);
-  }
-
-  /** Does what the status asks an operator to do. */
-  private void repairSinks(Site source, SiteStatus status) {
-    for (Site sink : deployment.getOtherSites(source)) {
-      String cause =
-          status.sinks().stream()
-              .filter(report -> report.name().equals(sink.name))
-              .findFirst()
-              .orElseThrow()
-              .progress()
-              .cause();
-      if (cause.contains("paused")) {
-        deployment.operator.resumeSink(source, sink);
-      }
-      long nowNanos = deployment.simulator.getNanoTime();
-      if (!cause.contains("sink reset")
-          || nowNanos - resetTimesNanos.getOrDefault(sink, -RESET_INTERVAL_NANOS)
-              < RESET_INTERVAL_NANOS) {
-        continue;
-      }
-      resetTimesNanos.put(sink, nowNanos);
-      var _ = deployment.operator.resetSink(source, sink);
-    }
-  }
-
-  private void compareReplicas(Site source) {
+  /** Compares the stored records, which include those of quarantined keys. */
+  private void compareRecords() {
     // A key that expires during the comparison would be a further write.
-    waitUntil(() -> removeExpiryTimes(source));
+    waitUntil(() -> removeExpiryTimes());
     deployment.runFor(MAX_LAG);
     for (PartitionHistory partition : history.partitions) {
       for (KeyHistory key : partition.keys) {
-        deployment.sites.forEach(
-            site -> compareRecord(source, site.name, key, key.getRecord(site)));
+        deployment.sites.forEach(site -> compareRecord(site.name, key, key.getRecord(site)));
       }
     }
+  }
+
+  private void compareReplicas() {
     Map<SiteNode, Set<PartitionHistory>> unread = new LinkedHashMap<>();
     for (SiteNode node : deployment.getNodes()) {
       unread.put(node, new LinkedHashSet<>(history.partitions));
@@ -270,10 +257,10 @@ final class Convergence {
                   node.site.nodes.size() > node.site.initialNodeCount
                       && !node.hasReplica(history.partitions.indexOf(partition)));
     }
-    waitUntil(() -> readReplicas(source, unread));
+    waitUntil(() -> readReplicas(unread));
   }
 
-  private boolean removeExpiryTimes(Site source) {
+  private boolean removeExpiryTimes() {
     List<ClientOperation> writes = new ArrayList<>();
     deployment.runFor(Duration.ofMillis(100));
     obstacle = source + " does not accept the last writes";
@@ -294,7 +281,7 @@ final class Convergence {
   }
 
   /** Reads all keys of the {@code unread} replicas, and removes those that answered. */
-  private boolean readReplicas(Site source, Map<SiteNode, Set<PartitionHistory>> unread) {
+  private boolean readReplicas(Map<SiteNode, Set<PartitionHistory>> unread) {
     List<ClientOperation> reads = new ArrayList<>();
     List<SiteNode> readNodes = new ArrayList<>();
     unread.forEach(
@@ -316,14 +303,14 @@ final class Convergence {
         continue;
       }
       for (int keyIndex = 0; keyIndex < read.keys.size(); keyIndex++) {
-        compareRecord(source, node.name, read.keys.get(keyIndex), read.readRecords[keyIndex]);
+        compareRecord(node.name, read.keys.get(keyIndex), read.readRecords[keyIndex]);
       }
       unread.get(node).remove(history.partitions.get(read.partitionLog.partition));
     }
     return unread.values().stream().allMatch(Set::isEmpty);
   }
 
-  private void compareRecord(Site source, String holder, KeyHistory key, byte[] record) {
+  private void compareRecord(String holder, KeyHistory key, byte[] record) {
     if (!Arrays.equals(record, key.getRecord(source))) {
       deployment.log.reportViolation(
           Convergence.class,

@@ -30,11 +30,30 @@ final class DiskFaults {
     this.repairs = repairs;
   }
 
-  /** Replaces all nodes of {@code site} by empty ones, if the other sites have their data. */
+  /** Replaces all nodes of {@code site} by empty ones, if another site has its data. */
   void loseSite(Site site) {
-    if (mayLoseData(site)) {
+    boolean hasIntactPeer = deployment.getOtherSites(site).stream().anyMatch(this::isIntact);
+    if (mayLoseData(site) || (!majorityLost && hasIntactPeer && random.nextInt(3) == 0)) {
       reinstallSite(site);
     }
+  }
+
+  /** Copies all disks of {@code site}, and later reboots all its nodes with those copies. */
+  void rollBackSite(Site site) {
+    if (majorityLost || site.activeFaultCount > 0 || !deployment.history.hasData(site)) {
+      return;
+    }
+    SiteDisks copies = SiteDisks.copyDisks(site);
+    long dataLossNanos = site.dataLossNanos;
+    repairs.scheduleRepair(
+        () -> {
+          if (!majorityLost && site.dataLossNanos == dataLossNanos && copies.hasSameNodes()) {
+            copies.rollBack(deployment);
+            // A node's own copy may be from the future of the restored disks.
+            site.nodes.forEach(backups::remove);
+            repairs.stopNodes(site.nodes, SiteNode::killProcess);
+          }
+        });
   }
 
   /**
@@ -114,8 +133,11 @@ final class DiskFaults {
 
   /** A site that is being reset may be about to discard its data. */
   private boolean hasIntactPeers(Site site) {
-    return deployment.getOtherSites(site).stream()
-        .allMatch(other -> deployment.history.hasData(other) && !other.resetRequested);
+    return deployment.getOtherSites(site).stream().allMatch(this::isIntact);
+  }
+
+  private boolean isIntact(Site site) {
+    return deployment.history.hasData(site) && !site.resetRequested;
   }
 
   private void reinstallSite(Site site) {
@@ -178,6 +200,9 @@ final class DiskFaults {
       deployment.log.traceEvent(() -> "damage " + key + " on " + node);
       node.engine.damageRecord(key.partition, key.key);
       site.lastFaultEndNanos = deployment.simulator.getNanoTime();
+      return;
+    }
+    if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
       return;
     }
     if (fault == Fault.ROLLBACK && holdsOnlyEvidenceOfLoss(node)) {

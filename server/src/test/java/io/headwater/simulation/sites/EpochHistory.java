@@ -22,6 +22,9 @@ final class EpochHistory {
   /** By slot group, the state that this epoch continues; null for an empty one. */
   final Position[] forks;
 
+  /** The epoch that the source has raised to this one without a pause, or null. */
+  final EpochHistory raisedEpoch;
+
   /** What the source had written in this epoch before its disks were rolled back, or null. */
   final EpochHistory rolledBackBranch;
 
@@ -32,7 +35,8 @@ final class EpochHistory {
 
   private final Map<KeyHistory, SourceWrite> lastWrites = new HashMap<>();
 
-  EpochHistory(PartitionLog source, long epoch, long forkNanos) {
+  EpochHistory(PartitionLog source, long epoch, long forkNanos, EpochHistory raisedEpoch) {
+    this.raisedEpoch = raisedEpoch;
     this.source = source;
     this.epoch = epoch;
     this.forkNanos = forkNanos;
@@ -47,6 +51,7 @@ final class EpochHistory {
     epoch = rolledBackBranch.epoch;
     forkNanos = rolledBackBranch.forkNanos;
     forks = rolledBackBranch.forks;
+    raisedEpoch = rolledBackBranch.raisedEpoch;
     rolledBackBranch.writesBySequence.headMap(lastSharedSequence, true).values().stream()
         .forEach(this::addWrite);
   }
@@ -54,6 +59,18 @@ final class EpochHistory {
   void addWrite(SourceWrite write) {
     writesBySequence.put(write.version.sequence(), write);
     lastWrites.put(write.key, write);
+  }
+
+  /** Returns the epoch with which the site became the source. */
+  EpochHistory findTakeover() {
+    return raisedEpoch == null ? this : raisedEpoch.findTakeover();
+  }
+
+  /** Returns whether the slot group of {@code key} continues a state of {@code ancestorEpoch}. */
+  boolean hasAncestor(long ancestorEpoch, KeyHistory key) {
+    Position fork = forks[key.key.getSlotGroup()];
+    return fork != null
+        && (fork.history.epoch == ancestorEpoch || fork.history.hasAncestor(ancestorEpoch, key));
   }
 
   /** Returns the write behind the state of {@code key} with which this epoch started. */

@@ -55,6 +55,8 @@ final class FaultInjector {
     SIMULTANEOUS_PROMOTIONS,
     UNORDERED_PROMOTIONS,
     SOURCE_LOSS,
+    INTERRUPTED_PROMOTION,
+    LOST_WRITES_DISCARD,
     LOST_WRITES_APPLY,
     // Only extended seeds have these.
     SINK_REMOVE,
@@ -62,7 +64,9 @@ final class FaultInjector {
     // Only restore seeds have these.
     BACKUP,
     RESTORE,
-    PERMANENT_SINK_PAUSE
+    PERMANENT_SINK_PAUSE,
+    // Only combined seeds have this.
+    SITE_ROLLBACK
   }
 
   private static final int BACKLOG_WRITE_COUNT = 4300;
@@ -74,12 +78,17 @@ final class FaultInjector {
   private final DiskFaults disks;
   private final MembershipChanges membership;
   private final Backups backups;
+
+  /** Whether the operator passes {@code --force}. Other seeds must keep the strictest promises. */
+  private final boolean forcing;
+
   private boolean backlogWritten;
 
   FaultInjector(Deployment deployment, List<Fault> enabledFaults) {
     this.deployment = deployment;
     this.random = deployment.random;
     this.enabledFaults = enabledFaults;
+    forcing = enabledFaults.contains(Fault.FORCED_PROMOTION);
     repairs = new RepairSchedule(deployment);
     disks = new DiskFaults(deployment, repairs);
     membership = new MembershipChanges(deployment);
@@ -89,7 +98,7 @@ final class FaultInjector {
     }
     for (Site site : deployment.sites) {
       if (!site.configured) {
-        repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), site));
+        repairs.scheduleRepair(() -> addSink(findSource(), site));
       }
     }
   }
@@ -127,9 +136,12 @@ final class FaultInjector {
                 Fault.PROMOTION,
                 Fault.SIMULTANEOUS_PROMOTIONS,
                 Fault.UNORDERED_PROMOTIONS,
-                Fault.FORCED_PROMOTION));
+                Fault.INTERRUPTED_PROMOTION));
     faults.removeIf(_ -> random.nextInt(3) > 0);
     faults.add(Fault.LOST_WRITES_APPLY);
+    if (random.nextBoolean()) {
+      faults.addAll(List.of(Fault.FORCED_PROMOTION, Fault.LOST_WRITES_DISCARD));
+    }
     return faults;
   }
 
@@ -151,6 +163,25 @@ final class FaultInjector {
                 Fault.PERMANENT_SINK_PAUSE, Fault.PERMANENT_SINK_PAUSE, Fault.FORCED_PROMOTION)));
   }
 
+  /** Returns the faults that every combined seed has, and in some a rollback of a whole site. */
+  static List<Fault> drawCombinedFaults(RandomGenerator random) {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                Fault.SINK_REMOVE,
+                Fault.SINK_ADD,
+                Fault.BACKUP,
+                Fault.RESTORE,
+                Fault.SITE_DISK_LOSS,
+                Fault.PROMOTION,
+                Fault.PROMOTION,
+                Fault.INTERRUPTED_PROMOTION));
+    if (random.nextInt(4) == 0) {
+      faults.addAll(List.of(Fault.SITE_ROLLBACK, Fault.SITE_ROLLBACK));
+    }
+    return faults;
+  }
+
   /** Stalls other sessions than before, and then promotes a sink or injects a fault. */
   void injectTakeoverFault() {
     stallSessions();
@@ -159,7 +190,7 @@ final class FaultInjector {
       injectFault();
     } else {
       Site sink = RunParameters.pickElement(random, deployment.getOtherSites(findSource()));
-      var _ = deployment.operator.forcePromotion(sink, pickAboveEpoch());
+      promoteSite(sink, forcing);
     }
     if (random.nextBoolean()) {
       stallSessions();
@@ -254,7 +285,7 @@ final class FaultInjector {
         repairs.scheduleRepair(() -> deployment.packets.filter = (_, _, _, _) -> false);
       }
       case SINK_RESET -> {
-        var _ = deployment.operator.resetSink(source, sink);
+        var _ = deployment.operator.resetSink(source, sink, pickForce());
       }
       case WRITE_BURST ->
           deployment.clients.submitBurst(
@@ -277,20 +308,24 @@ final class FaultInjector {
       case SWITCHOVER -> {
         var _ = deployment.operator.switchSource(source, sink);
       }
-      case PROMOTION -> promoteSite(random.nextInt(4) == 0 ? site : sink);
-      case FORCED_PROMOTION -> {
-        var _ = deployment.operator.forcePromotion(site, pickAboveEpoch());
-      }
-      case SIMULTANEOUS_PROMOTIONS -> deployment.getOtherSites(source).forEach(this::promoteSite);
-      case UNORDERED_PROMOTIONS -> promoteBothSinks(source, sink);
+      case PROMOTION -> promoteSite(random.nextInt(4) == 0 ? site : sink, pickForce());
+      case FORCED_PROMOTION -> promoteSite(site, /* force= */ true);
+      case SIMULTANEOUS_PROMOTIONS ->
+          deployment.getOtherSites(source).forEach(rival -> promoteSite(rival, pickForce()));
+      case UNORDERED_PROMOTIONS -> promoteAllSinks(source, sink);
+      case INTERRUPTED_PROMOTION -> interruptPromotion(source, sink, site);
       case LOST_WRITES_APPLY -> {
         var _ = deployment.operator.applyLostWrites(sink, false);
       }
-      case SINK_REMOVE -> {
-        deployment.operator.removeSink(source, sink);
-        repairs.scheduleRepair(() -> deployment.operator.addSink(findSource(), sink));
+      case LOST_WRITES_DISCARD -> {
+        var _ = deployment.operator.discardLostWrites(sink, /* partial= */ random.nextBoolean());
       }
-      case SINK_ADD -> deployment.operator.addSink(source, sink);
+      case SINK_REMOVE -> {
+        var _ = deployment.operator.removeSink(source, sink, pickForce());
+        repairs.scheduleRepair(() -> addSink(findSource(), sink));
+      }
+      case SINK_ADD -> addSink(source, sink);
+      case SITE_ROLLBACK -> disks.rollBackSite(site);
       case BACKUP -> backups.startBackup(site);
       case RESTORE -> {
         if (backups.completeBackups.isEmpty()) {
@@ -303,7 +338,7 @@ final class FaultInjector {
       case PERMANENT_SINK_PAUSE -> deployment.operator.pauseSink(source, sink);
       case SOURCE_LOSS -> {
         repairs.stopNodes(source.nodes, SiteNode::losePower);
-        promoteSite(sink);
+        promoteSite(sink, pickForce());
       }
     }
   }
@@ -385,25 +420,61 @@ final class FaultInjector {
     }
   }
 
-  /** Promotes {@code first} while it is cut off, and later the other sink of {@code source}. */
-  private void promoteBothSinks(Site source, Site first) {
+  /** Promotes {@code first} while it is cut off, and later the other sinks of {@code source}. */
+  private void promoteAllSinks(Site source, Site first) {
     deployment.isolateSite(first);
     repairs.scheduleRepair(
         Duration.ofMillis(random.nextLong(3000, 12_000)), () -> deployment.reconnectSite(first));
     for (Site sink : deployment.getOtherSites(source)) {
       repairs.scheduleRepair(
           Duration.ofMillis(sink.equals(first) ? 0 : random.nextLong(2000)),
-          () -> {
-            var _ = deployment.operator.promoteSite(sink, 0);
-          });
+          () -> promoteSite(sink, forcing));
     }
   }
 
-  private void promoteSite(Site site) {
-    var _ = deployment.operator.promoteSite(site, pickAboveEpoch());
+  /** Promotes {@code candidate}, and stops or isolates {@code victim} or it at a random step. */
+  private void interruptPromotion(Site source, Site candidate, Site victim) {
+    if (random.nextBoolean()) {
+      isolateSite(source);
+      deployment.runFor(Duration.ofMillis(random.nextLong(3000)));
+    }
+    Map<Site, Long> promises = new HashMap<>();
+    deployment.sites.forEach(
+        site -> promises.put(site, deployment.history.getLog(site, 0).state.getPromise()));
+    promoteSite(candidate, pickForce());
+    // Most steps of a promotion fall between its first promise and the next few round trips.
+    boolean promised =
+        deployment.tryRunUntil(
+            () ->
+                deployment.sites.stream()
+                    .anyMatch(
+                        site ->
+                            deployment.history.getLog(site, 0).state.getPromise()
+                                > promises.get(site)),
+            Duration.ofSeconds(6));
+    deployment.runFor(Duration.ofMillis(random.nextLong(600) >> random.nextInt(3)));
+    deployment.log.countEvent(promised ? "promotions interrupted" : "promotions not started");
+    Site interrupted = random.nextBoolean() ? candidate : victim;
+    if (random.nextBoolean()) {
+      isolateSite(interrupted);
+    } else {
+      repairs.stopNodes(interrupted.nodes, SiteNode::killProcess);
+    }
   }
 
-  private int pickAboveEpoch() {
-    return random.nextInt(3) == 0 ? deployment.history.getHighestEpochNumber() : 0;
+  private void promoteSite(Site site, boolean force) {
+    int aboveEpoch = random.nextInt(4) == 0 ? deployment.history.getHighestEpochNumber() : 0;
+    var _ =
+        force
+            ? deployment.operator.forcePromotion(site, aboveEpoch)
+            : deployment.operator.promoteSite(site, 0);
+  }
+
+  private void addSink(Site source, Site sink) {
+    var _ = deployment.operator.addSink(source, sink, pickForce());
+  }
+
+  private boolean pickForce() {
+    return forcing && random.nextBoolean();
   }
 }

@@ -41,6 +41,9 @@ final class Operator {
   private long lastTakeoverNanos;
   private boolean sourceCreated;
 
+  /** The promotions, switchovers and resets that have not reported a success. */
+  private int unfinishedTakeoverCount;
+
   Operator(Deployment deployment) {
     this.deployment = deployment;
     endedCommands = new EndedCommandNeverActs(deployment.log);
@@ -50,6 +53,11 @@ final class Operator {
   /** Returns the time until which a promotion or a switchover may have held writes back. */
   long getLastTakeoverNanos() {
     return lastTakeoverNanos;
+  }
+
+  /** Returns whether a change of source may have been interrupted. */
+  boolean hasFailedTakeover() {
+    return unfinishedTakeoverCount > 0;
   }
 
   /**
@@ -159,14 +167,14 @@ final class Operator {
 
   CompletableFuture<SiteStatus> requestStatus(Site site) {
     var lagChecker = new LagNeverUnderstated(deployment);
+    long requestNanos = deployment.simulator.getNanoTime();
     return checkResult(
         submitCommand(site, SiteOperations::getStatus),
         status -> {
           lagChecker.checkStatus(site, status);
 
           if (status.promotion() != null) {
-            deployment.history.loss.checkReport(
-                site, status.promotion(), deployment.wallTimeOriginMillis);
+            deployment.history.loss.checkReport(site, status.promotion(), requestNanos);
           }
         });
   }
@@ -197,7 +205,7 @@ final class Operator {
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(() -> site + " reports " + report);
-          deployment.history.loss.checkReport(site, report, deployment.wallTimeOriginMillis);
+          deployment.history.loss.checkReport(site, report, deployment.simulator.getNanoTime());
         });
   }
 
@@ -213,16 +221,22 @@ final class Operator {
         _ -> deployment.log.countEvent("switchovers"));
   }
 
+  /** Resets {@code sink} with {@code --force}. */
   CompletableFuture<SinkResetReport> resetSink(Site source, Site sink) {
-    deployment.log.traceEvent(() -> source + " resets " + sink);
+    return resetSink(source, sink, /* force= */ true);
+  }
+
+  CompletableFuture<SinkResetReport> resetSink(Site source, Site sink, boolean force) {
+    deployment.log.traceEvent(() -> source + " resets " + sink + ", force=" + force);
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
+    deployment.history.quorumOverridden |= force;
     return trackTakeover(
         submitAction(
             source.pickActiveNode(deployment.random),
             Action.RESET,
             sink.name,
-            operations -> operations.resetSink(sink.name, true, true)));
+            operations -> operations.resetSink(sink.name, /* confirmed= */ true, force)));
   }
 
   CompletableFuture<ApplyResult> applyLostWrites(Site site, boolean overwrite) {
@@ -239,11 +253,12 @@ final class Operator {
         site.applyPeriod);
   }
 
-  CompletableFuture<DiscardResult> discardLostWrites(Site site) {
-    deployment.log.traceEvent(() -> "discard the lost writes of " + site);
+  /** {@code partial} permits the command at a site whose rejoin has not ended. */
+  CompletableFuture<DiscardResult> discardLostWrites(Site site, boolean partial) {
+    deployment.log.traceEvent(() -> "discard the lost writes of " + site + ", partial=" + partial);
+    var selection = new WriteSelection(WriteSelection.NO_EPOCH, List.of(), partial);
     return trackEndTime(
-        submitCommand(
-            site, operations -> operations.getLostWrites().discardWrites(WriteSelection.DEFAULT)),
+        submitCommand(site, operations -> operations.getLostWrites().discardWrites(selection)),
         site.discardPeriod);
   }
 
@@ -255,32 +270,40 @@ final class Operator {
   }
 
   void addSink(Site source, Site sink) {
-    deployment.log.traceEvent(() -> source + " adds " + sink);
+    var _ = addSink(source, sink, /* force= */ false);
+  }
+
+  CompletableFuture<?> addSink(Site source, Site sink, boolean force) {
+    deployment.log.traceEvent(() -> source + " adds " + sink + ", force=" + force);
     sink.configured = true;
     sink.membershipChanged = true;
+    deployment.history.quorumOverridden |= force;
     List<Address> addresses =
         sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
-    var _ =
+    return checkResult(
         submitAction(
-                source.pickActiveNode(deployment.random),
-                Action.ADD_SINK,
-                sink.name,
-                operations -> operations.getMembership().addSink(sink.name, addresses))
-            .thenRun(() -> deployment.log.countEvent("sinks added"));
+            source.pickActiveNode(deployment.random),
+            Action.ADD_SINK,
+            sink.name,
+            operations -> operations.getMembership().addSink(sink.name, addresses, force)),
+        _ -> deployment.log.countEvent("sinks added"));
   }
 
   void removeSink(Site source, Site sink) {
-    deployment.log.traceEvent(() -> source + " removes " + sink);
-    deployment.history.quorumOverridden = true;
+    var _ = removeSink(source, sink, /* force= */ false);
+  }
 
+  CompletableFuture<?> removeSink(Site source, Site sink, boolean force) {
+    deployment.log.traceEvent(() -> source + " removes " + sink + ", force=" + force);
     sink.membershipChanged = true;
-    var _ =
+    deployment.history.quorumOverridden = true;
+    return checkResult(
         submitAction(
-                source.pickActiveNode(deployment.random),
-                Action.REMOVE_SINK,
-                sink.name,
-                operations -> operations.getMembership().removeSink(sink.name))
-            .thenRun(() -> deployment.log.countEvent("sinks removed"));
+            source.pickActiveNode(deployment.random),
+            Action.REMOVE_SINK,
+            sink.name,
+            operations -> operations.getMembership().removeSink(sink.name, force)),
+        _ -> deployment.log.countEvent("sinks removed"));
   }
 
   void resumeSink(Site source, Site sink) {
@@ -326,7 +349,8 @@ final class Operator {
 
   private <T> CompletableFuture<T> trackTakeover(CompletableFuture<T> command) {
     lastTakeoverNanos = deployment.simulator.getNanoTime() + DRAIN_TIMEOUT.toNanos();
-    return command;
+    unfinishedTakeoverCount++;
+    return command.whenComplete((_, failure) -> unfinishedTakeoverCount -= failure == null ? 1 : 0);
   }
 
   private <T> CompletableFuture<T> checkResult(CompletableFuture<T> command, Consumer<T> checker) {

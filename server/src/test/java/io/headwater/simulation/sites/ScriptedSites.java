@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.keyspace.Failure;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
+import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.protocol.Message;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,12 +100,147 @@ final class ScriptedSites {
     new Convergence(deployment).waitUntilStreaming();
   }
 
+  /** Waits until {@code sink} has repaired all groups from {@code source}, in its epoch. */
+  void waitUntilFollowing(Site sink, Site source) {
+    PartitionLog sourceLog = getLog(source);
+    waitUntil(
+        () ->
+            sourceLog.isSource()
+                && getLog(sink).isStreaming()
+                && getLog(sink).position.epoch() == sourceLog.position.epoch());
+  }
+
   /** Restores all links and nodes, and runs the checks of the final phase. */
   void checkConvergence() {
-    deployment.network.healAll();
-    deployment.packets.filter = (_, _, _, _) -> false;
-    deployment.startNodes();
+    endFaults();
     new Convergence(deployment).checkConvergence();
+  }
+
+  /** Like {@link #checkConvergence}, but the operator applies no lost write. */
+  void checkConvergenceWithoutApply() {
+    endFaults();
+    new Convergence(deployment).disableApply().checkConvergence();
+  }
+
+  private void endFaults() {
+    deployment.network.healAll();
+    deliverAllMessages();
+    deployment.startNodes();
+  }
+
+  /** Drops the partitions' messages of {@code type} to {@code receiver}, and no others. */
+  void dropMessages(Site receiver, Class<? extends Message> type) {
+    deployment.packets.filter =
+        (_, toSite, _, message) -> toSite.equals(receiver) && type.isInstance(message);
+  }
+
+  /** Keeps {@code receiver} from finishing the repair of {@code slotGroup}. */
+  void dropChecks(Site receiver, int slotGroup) {
+    deployment.packets.filter =
+        (_, toSite, _, message) ->
+            toSite.equals(receiver)
+                && message instanceof SourceMessage.Check check
+                && check.binding()
+                && check.range().getFirstSlotGroup() <= slotGroup
+                && slotGroup < check.range().getEndSlotGroup();
+  }
+
+  void deliverAllMessages() {
+    deployment.packets.filter = (_, _, _, _) -> false;
+  }
+
+  /** Leaves the links up among {@code part}, and among the other sites. */
+  void splitSites(Site... part) {
+    List<Site> members = List.of(part);
+    deployment.network.healAll();
+    for (Site member : members) {
+      for (Site other : deployment.sites) {
+        if (!members.contains(other)) {
+          deployment.cutLink(member, other);
+          deployment.forEachHostPair(member, other, deployment.network::resetConnections);
+        }
+      }
+    }
+  }
+
+  /** Like {@link #writeKey}, but returns once each of {@code sinks} has shown the write. */
+  int replicateWrite(Site source, KeyHistory key, Site... sinks) {
+    int writeId = writeKey(source, key);
+    for (Site sink : sinks) {
+      waitUntil(() -> Values.getWriteId(key.getRecord(sink)) == writeId);
+      assertThat(readKey(sink, key)).isEqualTo(writeId);
+    }
+    return writeId;
+  }
+
+  /** Returns whether one write at the leader of {@code site} succeeds. */
+  boolean tryWrite(Site site, KeyHistory key) {
+    return tryOperation(findLeader(site), Kind.UPDATE, key).succeeded;
+  }
+
+  boolean tryRead(Site site, KeyHistory key) {
+    return tryOperation(findLeader(site), Kind.READ, key).succeeded;
+  }
+
+  /** Returns whether a read of {@code key} gets {@code -DIVERGED}. */
+  boolean isDiverged(Site site, KeyHistory key) {
+    return tryOperation(findLeader(site), Kind.READ, key).failure == Failure.DIVERGED;
+  }
+
+  /** Returns the error message of an unforced {@code promote} that must fail. */
+  String requireRefusedPromotion(Site site) {
+    return requireRefusal(deployment.operator.promoteSite(site, 0));
+  }
+
+  /** Returns the error message of {@code command}, which must fail. */
+  String requireRefusal(CompletableFuture<?> command) {
+    assertThat(deployment.operator.awaitResult(command)).isEmpty();
+    assertThat(command).isCompletedExceptionally();
+    return command.exceptionNow().getMessage();
+  }
+
+  /** Runs the simulation until {@code command} completes, and throws its failure. */
+  <T> T requireResult(CompletableFuture<T> command) {
+    var _ = deployment.operator.awaitResult(command);
+    assertThat(command).isDone();
+    return command.join();
+  }
+
+  void addSink(Site source, Site sink, boolean force) {
+    requireResult(deployment.operator.addSink(source, sink, force));
+  }
+
+  void removeSink(Site source, Site sink, boolean force) {
+    requireResult(deployment.operator.removeSink(source, sink, force));
+  }
+
+  ApplyResult applyLostWrites(Site site) {
+    return requireResult(deployment.operator.applyLostWrites(site, /* overwrite= */ false));
+  }
+
+  void discardLostWrites(Site site) {
+    requireResult(deployment.operator.discardLostWrites(site, /* partial= */ false));
+  }
+
+  /** Discards what a site has listed before its rejoin has ended. */
+  void discardPartialList(Site site) {
+    requireResult(deployment.operator.discardLostWrites(site, /* partial= */ true));
+  }
+
+  /** Returns a key that is no account, in the lowest slot group that has one. */
+  KeyHistory getFirstGroupKey() {
+    return listKeysByGroup().getFirst();
+  }
+
+  KeyHistory getLastGroupKey() {
+    return listKeysByGroup().getLast();
+  }
+
+  private List<KeyHistory> listKeysByGroup() {
+    return deployment.history.partitions.getFirst().keysByGroup.values().stream()
+        .flatMap(List::stream)
+        .filter(key -> key.bank == null)
+        .toList();
   }
 
   /** Leaves only the link between {@code first} and {@code second} up. */
@@ -146,32 +285,21 @@ final class ScriptedSites {
   }
 
   PromotionReport promoteSite(Site site, int aboveEpoch) {
-    return deployment
-        .operator
-        .awaitResult(deployment.operator.promoteSite(site, aboveEpoch))
-        .orElseThrow();
+    return requireResult(deployment.operator.promoteSite(site, aboveEpoch));
   }
 
   PromotionReport forcePromotion(Site site, int aboveEpoch) {
-    Operator operator = deployment.operator;
-    return operator.awaitResult(operator.forcePromotion(site, aboveEpoch)).orElseThrow();
+    return requireResult(deployment.operator.forcePromotion(site, aboveEpoch));
   }
 
   /** Returns once {@code target} is the source. */
   void switchSource(Site source, Site target) {
-    var _ =
-        deployment
-            .operator
-            .awaitResult(deployment.operator.switchSource(source, target))
-            .orElseThrow();
+    requireResult(deployment.operator.switchSource(source, target));
     waitUntil(() -> getLog(target).role == Role.SOURCE);
   }
 
   <T> T runCommand(Site site, Function<SiteOperations, CompletableFuture<T>> command) {
-    return deployment
-        .operator
-        .awaitResult(deployment.operator.submitCommand(site, command))
-        .orElseThrow();
+    return requireResult(deployment.operator.submitCommand(site, command));
   }
 
   SiteStatus getStatus(Site site) {

@@ -23,6 +23,9 @@ final class SimulationRun {
    */
   static final long FIRST_RESTORE_SEED = 400_000_000;
 
+  /** Restore seeds from this one on all have sink changes, restores and repeated promotions. */
+  static final long FIRST_COMBINED_SEED = 500_000_000;
+
   final Deployment deployment;
   private final boolean takeoversOnly;
   private final List<FaultInjector.Fault> faults;
@@ -50,7 +53,9 @@ final class SimulationRun {
       faults.addAll(FaultInjector.drawExtendedFaults(random));
       deployment.sites.getLast().configured = deployment.sites.size() <= 3 || random.nextBoolean();
     }
-    if (seed >= FIRST_RESTORE_SEED) {
+    if (seed >= FIRST_COMBINED_SEED) {
+      faults.addAll(FaultInjector.drawCombinedFaults(random));
+    } else if (seed >= FIRST_RESTORE_SEED) {
       faults.addAll(FaultInjector.drawRestoreFaults(random));
     }
     deployment.operator.endedCommands.enabled = true;

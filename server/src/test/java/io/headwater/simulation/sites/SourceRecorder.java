@@ -81,7 +81,7 @@ final class SourceRecorder {
 
   /** {@link ExactGroups} verifies the stored fork positions by the records that follow them. */
   private EpochHistory fork(long epoch) {
-    var created = new EpochHistory(log, epoch, history.log.getNanoTime());
+    var created = new EpochHistory(log, epoch, history.log.getNanoTime(), currentEpoch);
     for (int group : partition.keysByGroup.keySet()) {
       Version fork = after.findForkPosition(epoch, group);
       if (fork != null) {

@@ -1,0 +1,201 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.WaitCause;
+import io.headwater.replication.state.ReplicationStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operator after all faults have ended. It resumes paused sinks and adds removed sites. It runs
+ * any other command only if a status keeps asking for it, and reports a {@link Convergence}
+ * violation if the run had no event after which the design needs that command.
+ */
+final class RecoveryRunbook {
+  /** A command that {@code site} has to run, for {@code target}. */
+  private record Request(Site site, Site target, WaitCause.Command command) {}
+
+  /** A status may ask for a command while the sites are still resolving the cause by themselves. */
+  private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final Deployment deployment;
+  private final CommitHistory history;
+  private final Operator operator;
+  private final Map<Request, Long> requestStartNanos = new HashMap<>();
+  private final Set<Request> currentRequests = new HashSet<>();
+
+  RecoveryRunbook(Deployment deployment) {
+    this.deployment = deployment;
+    history = deployment.history;
+    operator = deployment.operator;
+  }
+
+  /** Runs the commands that {@code statuses} call for. The map has the sites that have answered. */
+  void runCommands(Map<Site, SiteStatus> statuses) {
+    currentRequests.clear();
+    Site source = findSource(statuses);
+    if (source != null) {
+      deployment
+          .getOtherSites(source)
+          .forEach(sink -> recoverSink(source, sink, statuses.get(source)));
+    } else {
+      statuses.entrySet().stream()
+          .filter(entry -> isDue(entry.getKey(), entry.getKey(), entry.getValue().waiting()))
+          .filter(
+              entry -> entry.getValue().waiting().requiredCommand() == WaitCause.Command.PROMOTE)
+          .findFirst()
+          .ifPresent(entry -> promoteAnySite(entry.getValue().waiting()));
+    }
+    requestStartNanos.keySet().retainAll(currentRequests);
+  }
+
+  /** Returns the writable site with the highest epoch, or null. */
+  Site findSource(Map<Site, SiteStatus> statuses) {
+    Site source = null;
+    for (Site site : statuses.keySet()) {
+      if (statuses.get(site).acceptingWrites()
+          && (source == null
+              || history.getLog(site, 0).position.epoch()
+                  > history.getLog(source, 0).position.epoch())) {
+        source = site;
+      }
+    }
+    return source;
+  }
+
+  private boolean isDue(Site site, Site target, WaitCause waiting) {
+    if (waiting == null || waiting.requiredCommand() == null) {
+      return false;
+    }
+    var request = new Request(site, target, waiting.requiredCommand());
+    currentRequests.add(request);
+    long nowNanos = deployment.simulator.getNanoTime();
+    if (nowNanos - requestStartNanos.computeIfAbsent(request, _ -> nowNanos)
+        < REQUEST_TIMEOUT_NANOS) {
+      return false;
+    }
+    requestStartNanos.remove(request);
+    return true;
+  }
+
+  private void recoverSink(Site source, Site sink, SiteStatus status) {
+    SiteStatus.Sink report =
+        status.sinks().stream()
+            .filter(other -> other.name().equals(sink.name))
+            .findFirst()
+            .orElse(null);
+    if (report == null) {
+      requireCause(
+          hasMembershipChange() || history.mayDiverge(), "sink add", source + " lacks " + sink);
+      runForcibly(force -> operator.addSink(source, sink, force));
+    } else if (report.progress().state() == ReplicationStatus.State.PAUSED) {
+      operator.resumeSink(source, sink);
+    } else if (isDue(source, sink, report.waiting())) {
+      String cause = report.waiting().cause();
+      switch (report.waiting().requiredCommand()) {
+        case SINK_ADD_FORCE -> {
+          requireCause(hasMembershipChange() || history.mayDiverge(), "sink add --force", cause);
+          var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
+        }
+        case SINK_RESET -> {
+          requireCause(mayLackVoters() || hasMembershipChange(), "sink reset", cause);
+          var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ false));
+        }
+        case SINK_RESET_FORCE -> {
+          requireCause(mayLackVoters(), "sink reset --force", cause);
+          var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ true));
+        }
+        case PROMOTE -> promoteAnySite(report.waiting());
+      }
+    }
+  }
+
+  private interface ForcibleCommand {
+    CompletableFuture<?> submitCommand(boolean force);
+  }
+
+  /** Repeats {@code command} with {@code --force} if its refusal names that option. */
+  private void runForcibly(ForcibleCommand command) {
+    String refusal = findRefusal(command.submitCommand(/* force= */ false));
+    if (refusal != null && refusal.contains("--force")) {
+      requireCause(mayLackVoters(), "--force", refusal);
+      var _ = findRefusal(command.submitCommand(/* force= */ true));
+    }
+  }
+
+  /** Tries each site without force, and forces one only if all have refused. */
+  private void promoteAnySite(WaitCause waiting) {
+    requireCause(
+        operator.hasFailedTakeover()
+            || history.mayDiverge()
+            || deployment.sites.stream().anyMatch(site -> site.dataLossNanos >= 0),
+        "promote",
+        waiting.cause());
+    Map<Site, String> refusals = new HashMap<>();
+    List<Site> candidates = new ArrayList<>(deployment.sites);
+    Collections.shuffle(candidates, deployment.random);
+    for (Site candidate : candidates) {
+      refusals.put(candidate, findRefusal(operator.promoteSite(candidate, 0)));
+      if (refusals.get(candidate) == null) {
+        return;
+      }
+    }
+    for (Site candidate : candidates) {
+      String refusal = refusals.get(candidate);
+      if (refusal.contains("lost-writes discard")) {
+        var _ = operator.awaitResult(operator.discardLostWrites(candidate, /* partial= */ true));
+        return;
+      }
+      if (refusal.contains("--force")) {
+        requireCause(mayLackVoters(), "promote --force", refusal);
+        int aboveEpoch = refusal.contains("--above-epoch") ? history.getHighestEpochNumber() : 0;
+        if (findRefusal(operator.forcePromotion(candidate, aboveEpoch)) == null) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Returns null if {@code command} succeeds. */
+  private String findRefusal(CompletableFuture<?> command) {
+    if (operator.awaitResult(command).isPresent()) {
+      return null;
+    }
+    return command.isDone() ? String.valueOf(command.exceptionNow().getMessage()) : "no reply";
+  }
+
+  private boolean hasMembershipChange() {
+    return deployment.sites.stream().anyMatch(site -> site.membershipChanged);
+  }
+
+  /** Returns whether something was forced, or two sites may have been learners at once. */
+  private boolean mayLackVoters() {
+    return history.mayDiverge()
+        || deployment.sites.stream()
+                .filter(
+                    site ->
+                        site.dataLossNanos >= 0
+                            || site.resetRequested
+                            || site.membershipChanged
+                            || !history.hasData(site))
+                .count()
+            > 1;
+  }
+
+  private void requireCause(boolean justified, String command, String cause) {
+    deployment.log.countEvent("recoveries with " + command);
+    if (!justified) {
+      deployment.log.reportViolation(
+          Convergence.class,
+          "%s is needed without an event that explains it: %s".formatted(command, cause));
+      deployment.log.throwIfViolated();
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.headwater.simulation.sites;
+
+import java.util.List;
+
+/** Copies of the disks of all nodes of {@code site}, from one moment. */
+record SiteDisks(Site site, List<SiteNode> nodes, List<SiteNode.DataDirectory> directories) {
+  static SiteDisks copyDisks(Site site) {
+    return new SiteDisks(
+        site, List.copyOf(site.nodes), site.nodes.stream().map(SiteNode::copyData).toList());
+  }
+
+  /** Returns whether the site still consists of the copied nodes. */
+  boolean hasSameNodes() {
+    return site.joiningNode == null && site.nodes.equals(nodes);
+  }
+
+  /** Powers the site off, and replaces its disks with the copies. */
+  void rollBack(Deployment deployment) {
+    deployment.log.traceEvent(() -> site + " returns to older disks");
+    deployment.log.countEvent("rollbacks of a site");
+    nodes.forEach(SiteNode::losePower);
+    deployment.history.recordRollback(site);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).restoreData(directories.get(index));
+    }
+  }
+}
