@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.model.WaitCause;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.protocol.SourceMessage;
@@ -42,7 +43,7 @@ final class MembershipRuleTest {
 
     assertThat(sites.tryRead(sites.siteB, key)).isFalse();
     assertThat(sites.tryRead(sites.siteC, key)).isFalse();
-    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause()).contains("sink reset");
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).waiting().requiredCommand()).isEqualTo(WaitCause.Command.SINK_RESET_FORCE);
     sites.checkConvergence();
   }
 
@@ -63,7 +64,7 @@ final class MembershipRuleTest {
     sites.runForSeconds(30);
 
     assertThat(sites.tryRead(sites.siteC, key)).isFalse();
-    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause()).contains("sink reset");
+    assertThat(sites.getSinkStatus(sites.siteB, sites.siteC).waiting().requiredCommand()).isEqualTo(WaitCause.Command.SINK_RESET);
     sites.checkConvergence();
   }
 

@@ -204,7 +204,8 @@ final class QuarantineRuleTest {
     sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteC);
     sites.connectOnly(sites.siteB, sites.siteC);
 
-    sites.promoteSite(sites.siteC, 0);
+    assertThat(sites.requireRefusedPromotion(sites.siteC)).contains("--force", sites.siteB.name);
+    sites.forcePromotion(sites.siteC, 0);
     sites.waitUntilFollowing(sites.siteB, sites.siteC);
 
     assertThat(sites.isDiverged(sites.siteB, key)).isTrue();

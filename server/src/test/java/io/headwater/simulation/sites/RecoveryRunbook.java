@@ -46,12 +46,13 @@ final class RecoveryRunbook {
           .getOtherSites(source)
           .forEach(sink -> recoverSink(source, sink, statuses.get(source)));
     } else {
-      statuses.entrySet().stream()
-          .filter(entry -> isDue(entry.getKey(), entry.getKey(), entry.getValue().waiting()))
-          .filter(
-              entry -> entry.getValue().waiting().requiredCommand() == WaitCause.Command.PROMOTE)
-          .findFirst()
-          .ifPresent(entry -> promoteAnySite(entry.getValue().waiting()));
+      for (Site site : statuses.keySet()) {
+        WaitCause waiting = findMissingSource(statuses.get(site));
+        if (isDue(site, site, waiting)) {
+          promoteAnySite(waiting);
+          break;
+        }
+      }
     }
     requestStartNanos.keySet().retainAll(currentRequests);
   }
@@ -68,6 +69,19 @@ final class RecoveryRunbook {
       }
     }
     return source;
+  }
+
+  /** The operator knows that a source has lost its disks; no status can tell that from a cut. */
+  private WaitCause findMissingSource(SiteStatus status) {
+    if (status.waiting() != null && status.waiting().requiredCommand() == WaitCause.Command.PROMOTE) {
+      return status.waiting();
+    }
+    return deployment.sites.stream()
+        .filter(site -> site.name.equals(status.source()) && site.dataLossNanos >= 0)
+        .filter(site -> !history.listLogs(site).stream().allMatch(PartitionLog::isSource))
+        .map(site -> new WaitCause(site + " has lost its disks", WaitCause.Command.PROMOTE))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isDue(Site site, Site target, WaitCause waiting) {

@@ -20,30 +20,28 @@ import java.util.SplittableRandom;
  * packet limits. A few small keys then need as many steps as a large partition.
  */
 public final class ReducedLimits extends TransformingLoader {
-  /** The constant {@code fieldName} of {@code className} in {@code io.headwater.replication}. */
+  /** The constant {@code fieldName} of {@code className} in {@code io.headwater}. */
   private record Limit(String className, String fieldName, int minValue) {}
 
   /** No other constant in the class of a limit may have its type and value. */
   private static final List<Limit> LIMITS =
       List.of(
-          new Limit("InboundSession", "MAX_ENTRY_BYTES", 64),
-          new Limit("LostWriteRequests", "MAX_PAGE_BYTES", 256),
-          new Limit("fullsync.ChangedKeyListing", "RANGE_KEYS", 1),
-          new Limit("fullsync.ChangedKeyListing", "MAX_PAGE_KEYS", 1),
-          new Limit("fullsync.RepairReader", "MAX_REPAIR_BYTES", 64),
-          new Limit("fullsync.RepairSender", "MAX_CHUNK_KEYS", 1),
-          new Limit("fullsync.SketchExchange", "MAX_REPLY_BYTES", 64),
-          new Limit("fullsync.SketchReader", "MAX_SINK_INDEX_BYTES", 256),
-          new Limit("lostwrites.LostTransactions", "PAGE_BYTES", 64),
-          new Limit("lostwrites.RestorePage", "MAX_ROW_COUNT", 1),
-          new Limit("stream.DivergentTombstones", "MAX_PAGE_HEAP_BYTES", 128),
-          new Limit("stream.StreamSender", "MAX_PACKET_RECORD_BYTES", 64),
-          new Limit("takeover.Adoption", "MAX_UNLISTED_BYTES", 64),
-          new Limit("takeover.Adoption", "MAX_ENTRY_BYTES", 64),
-          new Limit("takeover.OfferPublisher", "MAX_BYTES_PER_TASK", 256),
-          new Limit("takeover.OfferReader", "MAX_OFFER_BYTES", 64),
-          new Limit("takeover.OfferReader", "MAX_SCANNED_KEYS", 1),
-          new Limit("takeover.OfferTable", "MAX_PAGE_BYTES", 1024));
+          new Limit("partition.PublishedView", "PAGE_SIZE", 1),
+new Limit("partition.RepairFinisher", "MAX_ENTRY_KEYS", 1),
+new Limit("replication.lostwrites.LostWriteDiscard", "MAX_PAGE_ROW_COUNT", 1),
+new Limit("replication.stream.StatementApplier", "PAGE_SIZE", 1),
+new Limit("replication.InboundPipeline", "MAX_ENTRY_BYTES", 64),
+          new Limit("replication.LostWriteRequests", "MAX_PAGE_BYTES", 256),
+          new Limit("replication.fullsync.ChangedKeyListing", "RANGE_KEYS", 1),
+          new Limit("replication.fullsync.ChangedKeyListing", "MAX_PAGE_KEYS", 1),
+          new Limit("replication.fullsync.RepairReader", "MAX_REPAIR_BYTES", 64),
+          new Limit("replication.fullsync.RepairSender", "MAX_CHUNK_KEYS", 1),
+          new Limit("replication.fullsync.SketchExchange", "MAX_REPLY_BYTES", 64),
+          new Limit("replication.fullsync.SketchReader", "MAX_SINK_INDEX_BYTES", 256),
+          new Limit("replication.lostwrites.LostTransactions", "PAGE_BYTES", 64),
+          new Limit("replication.lostwrites.RestorePage", "MAX_ROW_COUNT", 1),
+          new Limit("replication.stream.DivergentTombstones", "MAX_PAGE_HEAP_BYTES", 128),
+          new Limit("replication.stream.StreamSender", "MAX_PACKET_RECORD_BYTES", 64));
 
   private static final ReducedLimits LOADER = new ReducedLimits();
 
@@ -92,7 +90,7 @@ public final class ReducedLimits extends TransformingLoader {
   byte[] transformClass(String name, byte[] bytes) {
     Map<Object, Integer> limitIndexes = new HashMap<>();
     for (Limit limit : LIMITS) {
-      String className = "io.headwater.replication." + limit.className;
+      String className = "io.headwater." + limit.className;
       if (name.equals(className) || name.startsWith(className + "$")) {
         limitIndexes.put(readConstant(className, limit.fieldName), LIMITS.indexOf(limit));
       }

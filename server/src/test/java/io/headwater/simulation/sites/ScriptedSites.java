@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.replication.state.ReplicationStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
@@ -108,6 +109,8 @@ final class ScriptedSites {
             sourceLog.isSource()
                 && getLog(sink).isStreaming()
                 && getLog(sink).position.epoch() == sourceLog.position.epoch());
+// The listing of lost writes ends after the repair.
+waitUntil(() -> getStatus(sink).upstream().state() == ReplicationStatus.State.STREAMING);
   }
 
   /** Restores all links and nodes, and runs the checks of the final phase. */
