@@ -27,7 +27,7 @@ public final class Refusals {
       case "1", "2" -> "Headwater 0.1.0";
       case "3" -> "Headwater 0.2.0";
       case "4" -> "Headwater 0.3.0";
-case "5" -> "Headwater " + Release.VERSION;
+      case "5" -> "Headwater " + Release.VERSION;
       default -> "a release with handshake version " + handshakeVersion;
     };
   }

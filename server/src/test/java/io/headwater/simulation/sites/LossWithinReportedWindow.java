@@ -74,7 +74,9 @@ final class LossWithinReportedWindow {
         report.unfencedRemovedSites().stream()
             .anyMatch(site -> site.site().equals(write.site.name));
     if (lostByThisFork || (!window.inherited() && !removed)) {
-      PromotionReport.LossWindow combined = getCombinedWindow(report, write.key.partition);
+      // A window may be inherited in only some partitions.
+      PromotionReport.LossWindow combined =
+          lostByThisFork ? getPartitionWindow(report, write.key.partition) : report.lossWindow();
       if (!containsWrite(combined.start(), combined.end(), combined.sourceFenced(), write)) {
         reportViolation(promoted, write, "reports " + combined);
       }
@@ -94,7 +96,7 @@ final class LossWithinReportedWindow {
   }
 
   /** A report without partitions, as in {@code status}, states one window for all of them. */
-  private static PromotionReport.LossWindow getCombinedWindow(
+  private static PromotionReport.LossWindow getPartitionWindow(
       PromotionReport report, int partition) {
     if (report.partitions().isEmpty()) {
       return report.lossWindow();

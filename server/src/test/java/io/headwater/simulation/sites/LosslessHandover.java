@@ -26,7 +26,11 @@ final class LosslessHandover {
             : deployment.operator.switchSource(source, target);
     String description = (promotes ? "promote at " : "switchover to ") + target;
     if (deployment.operator.awaitResult(command).isEmpty()) {
-      deployment.log.reportViolation(LosslessHandover.class, description + " failed: " + (command.isDone() ? command.exceptionNow().getMessage() : "no reply"));
+      deployment.log.reportViolation(
+          LosslessHandover.class,
+          description
+              + " failed: "
+              + (command.isDone() ? command.exceptionNow().getMessage() : "no reply"));
     }
     deployment.log.throwIfViolated();
     new Convergence(deployment).waitUntilStreaming();

@@ -1,8 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.cluster.model.WaitCause;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,8 @@ final class MembershipRuleTest {
 
     assertThat(sites.tryRead(sites.siteB, key)).isFalse();
     assertThat(sites.tryRead(sites.siteC, key)).isFalse();
-    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).waiting().requiredCommand()).isEqualTo(WaitCause.Command.SINK_RESET_FORCE);
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).waiting().requiredCommand())
+        .isEqualTo(WaitCause.Command.SINK_RESET_FORCE);
     sites.checkConvergence();
   }
 
@@ -64,7 +65,8 @@ final class MembershipRuleTest {
     sites.runForSeconds(30);
 
     assertThat(sites.tryRead(sites.siteC, key)).isFalse();
-    assertThat(sites.getSinkStatus(sites.siteB, sites.siteC).waiting().requiredCommand()).isEqualTo(WaitCause.Command.SINK_RESET);
+    assertThat(sites.getSinkStatus(sites.siteB, sites.siteC).waiting().requiredCommand())
+        .isEqualTo(WaitCause.Command.SINK_RESET);
     sites.checkConvergence();
   }
 

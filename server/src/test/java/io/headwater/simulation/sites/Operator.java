@@ -204,7 +204,8 @@ final class Operator {
                 node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT)),
         report -> {
           deployment.log.countEvent("promotions");
-          deployment.log.traceEvent(() -> site + " reports " + report);
+          deployment.log.traceEvent(
+              () -> "%s reports epoch=%d %s".formatted(site, report.epoch(), report.windows()));
           deployment.history.loss.checkReport(site, report, deployment.simulator.getNanoTime());
         });
   }

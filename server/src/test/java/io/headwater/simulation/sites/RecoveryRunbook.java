@@ -73,7 +73,8 @@ final class RecoveryRunbook {
 
   /** The operator knows that a source has lost its disks; no status can tell that from a cut. */
   private WaitCause findMissingSource(SiteStatus status) {
-    if (status.waiting() != null && status.waiting().requiredCommand() == WaitCause.Command.PROMOTE) {
+    if (status.waiting() != null
+        && status.waiting().requiredCommand() == WaitCause.Command.PROMOTE) {
       return status.waiting();
     }
     return deployment.sites.stream()

@@ -27,10 +27,10 @@ public final class ReducedLimits extends TransformingLoader {
   private static final List<Limit> LIMITS =
       List.of(
           new Limit("partition.PublishedView", "PAGE_SIZE", 1),
-new Limit("partition.RepairFinisher", "MAX_ENTRY_KEYS", 1),
-new Limit("replication.lostwrites.LostWriteDiscard", "MAX_PAGE_ROW_COUNT", 1),
-new Limit("replication.stream.StatementApplier", "PAGE_SIZE", 1),
-new Limit("replication.InboundPipeline", "MAX_ENTRY_BYTES", 64),
+          new Limit("partition.RepairFinisher", "MAX_ENTRY_KEYS", 1),
+          new Limit("replication.lostwrites.LostWriteDiscard", "MAX_PAGE_ROW_COUNT", 1),
+          new Limit("replication.stream.StatementApplier", "PAGE_SIZE", 1),
+          new Limit("replication.InboundPipeline", "MAX_ENTRY_BYTES", 64),
           new Limit("replication.LostWriteRequests", "MAX_PAGE_BYTES", 256),
           new Limit("replication.fullsync.ChangedKeyListing", "RANGE_KEYS", 1),
           new Limit("replication.fullsync.ChangedKeyListing", "MAX_PAGE_KEYS", 1),

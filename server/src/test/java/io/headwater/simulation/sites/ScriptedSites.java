@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.replication.state.ReplicationStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
@@ -12,6 +11,7 @@ import io.headwater.record.Epochs;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
@@ -109,8 +109,8 @@ final class ScriptedSites {
             sourceLog.isSource()
                 && getLog(sink).isStreaming()
                 && getLog(sink).position.epoch() == sourceLog.position.epoch());
-// The listing of lost writes ends after the repair.
-waitUntil(() -> getStatus(sink).upstream().state() == ReplicationStatus.State.STREAMING);
+    // The listing of lost writes ends after the repair.
+    waitUntil(() -> getStatus(sink).upstream().state() == ReplicationStatus.State.STREAMING);
   }
 
   /** Restores all links and nodes, and runs the checks of the final phase. */
