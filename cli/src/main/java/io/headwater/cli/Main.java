@@ -7,6 +7,7 @@ import io.headwater.checker.CheckCommand;
 import io.headwater.cli.init.InitCommand;
 import io.headwater.local.LinkEmulatorCommand;
 import io.headwater.local.LocalCommand;
+import io.headwater.runtime.ProcessLocale;
 import io.headwater.runtime.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -42,6 +43,8 @@ public final class Main {
   /** The environment variable that adds a stack trace to error messages. */
   private static final String DEBUG_VARIABLE = "HEADWATER_DEBUG";
 
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -70,6 +73,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    ProcessLocale.setRootLocale();
     // Reading the options of all subcommands would delay each short command.
     List<Class<?>> selected =
         SUBCOMMANDS.stream()
@@ -99,8 +103,24 @@ public final class Main {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler(Main::handleUsageError)
         .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  /**
+   * Java replaces the bytes that it cannot decode, so such an argument would name something else.
+   */
+  private static int executeCommand(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "the argument '%s' is not UTF-8 text, or the locale C.UTF-8 is not installed; for such a key, use `key --base64`"
+                .formatted(argument));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static String getName(Class<?> subcommand) {

@@ -3,6 +3,7 @@ package io.headwater.cli;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.local.NodeJvmOptions;
+import io.headwater.runtime.ProcessLocale;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   public static void main(String[] arguments) {
+    ProcessLocale.setRootLocale();
     createOptions(arguments).forEach(System.out::println);
   }
 

@@ -2,6 +2,7 @@ package io.headwater.cli;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.client.AdminClient;
+import io.headwater.runtime.ProcessLocale;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
@@ -19,6 +20,7 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws IOException, NoSuchAlgorithmException {
+    ProcessLocale.setRootLocale();
     Main.createCommandLine().execute("local", "up", "--help");
     var _ = new AdminClient("127.0.0.1:7001");
     SSLEngine engine = SSLContext.getDefault().createSSLEngine();

@@ -1,6 +1,7 @@
 package io.headwater.local;
 
 import io.headwater.local.emulator.LinkEmulator;
+import io.headwater.runtime.ProcessLocale;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -22,6 +23,7 @@ final class EmulatorProcess {
 
   /** Runs the emulator of the deployment whose directory is the only argument. */
   public static void main(String[] arguments) {
+    ProcessLocale.setRootLocale();
     try {
       runEmulator(Path.of(arguments[0]));
     } catch (IOException | RuntimeException e) {

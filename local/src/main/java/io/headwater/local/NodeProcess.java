@@ -1,6 +1,7 @@
 package io.headwater.local;
 
 import io.headwater.node.Node;
+import io.headwater.runtime.ProcessLocale;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 
@@ -10,6 +11,7 @@ final class NodeProcess {
 
   /** The arguments are the configuration file and the file of the {@link IsolationFlag}. */
   public static void main(String[] arguments) {
+    ProcessLocale.setRootLocale();
     try {
       BooleanSupplier isolated = new IsolationFlag(Path.of(arguments[1])).mapIntoMemory();
       Node.runUntilStopped(
