@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Copies the keys of a Redis or Valkey server or cluster to a source site. Each key is replaced by
@@ -21,6 +22,9 @@ public final class RedisImporter {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final List<String> PERMANENT_ERRORS = List.of("READONLY", "NOAUTH", "NOPERM");
+
+  /** In {@code CLUSTER NODES}, such as {@code [77->-NODE]} or {@code [77-<-NODE]}. */
+  private static final Pattern MIGRATING_SLOT = Pattern.compile("\\[(\\d+)-[<>]-");
 
   private final TransactionClient redis;
   private final TransactionClient target;
@@ -49,14 +53,16 @@ public final class RedisImporter {
     for (RedisReader reader : readers) {
       reader.readAllKeys(this::writeEntries);
     }
-    if (!readSlotOwnership(primaries).equals(ownership)
-        || ownership.stream().anyMatch(slots -> slots.contains("["))) {
+    if (!readSlotOwnership(primaries).equals(ownership)) {
       report.addWarning(
           "slots moved during the import, so the scan may have missed keys; repeat the import");
     }
   }
 
-  /** Returns each node's own slots, with those in migration in brackets; none without a cluster. */
+  /**
+   * Returns each node's own slots; none without a cluster. Fails if a slot is in migration, because
+   * its keys are then split between two nodes, and move between their scans.
+   */
   private List<String> readSlotOwnership(List<InetSocketAddress> primaries) throws IOException {
     List<String> ownership = new ArrayList<>();
     for (InetSocketAddress node : primaries) {
@@ -66,6 +72,22 @@ public final class RedisImporter {
             .filter(line -> line.contains("myself"))
             .forEach(line -> ownership.add(line.replaceFirst(".*connected", "")));
       }
+    }
+    List<String> migratingSlots =
+        MIGRATING_SLOT
+            .matcher(String.join(" ", ownership))
+            .results()
+            .map(match -> match.group(1))
+            .distinct()
+            .toList();
+    if (!migratingSlots.isEmpty()) {
+      throw new IOException(
+          "slot %s%s of the origin is being migrated; finish the migration, for example with `valkey-cli --cluster fix`, and then repeat the import"
+              .formatted(
+                  migratingSlots.getFirst(),
+                  migratingSlots.size() == 1
+                      ? ""
+                      : " (and %d more)".formatted(migratingSlots.size() - 1)));
     }
     return ownership;
   }

@@ -134,6 +134,11 @@ class ImportTest {
     var data = new ExpectedData(valkey);
     data.writeKeys(createKeys("key", 5000), 100);
 
+    String targetNodeId = valkey.sendToNode(nodes.get(1), "CLUSTER", "MYID").join().getText();
+    valkey.sendToNode(nodes.get(0), "CLUSTER", "SETSLOT", "77", "MIGRATING", targetNodeId).join();
+    runImport(addresses.getFirst()).assertError(1, "slot 77", "finish the migration");
+    valkey.sendToNode(nodes.get(0), "CLUSTER", "SETSLOT", "77", "STABLE").join();
+
     JsonNode report = runImport(addresses.getFirst()).parseJson();
 
     assertThat(report.required("imported_count").asInt()).isEqualTo(5000);
