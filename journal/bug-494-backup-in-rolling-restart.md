@@ -1,6 +1,7 @@
-# Bug 494: a backup fails in a rolling restart (open)
+# Bug 494: a backup failed in a rolling restart
 
 - **Found by** an independent model that tested the fix of bug 492.
-- **Symptom.** `backup` exits with 1 once each node has been down in turn. Nothing is lost, and repeating the command resumes it.
-- **Cause.** `SiteConnection` tries each entry address once per backup, not once per request.
-- **Not fixed,** and it has no test.
+- **Symptom.** `backup` exited with 1 once each node had been down in turn.
+- **Cause.** `SiteConnection` tried each entry address once per backup.
+- **Fix.** It tries each once per request.
+- **Test.** `SiteConnectionTest.failoverReturnsToANodeThatHasRestarted`

@@ -40,7 +40,7 @@ final class SiteConnection {
   private final Semaphore entryPermits = new Semaphore(MAX_ENTRY_REQUESTS, true);
   private final Map<String, AdminClient> clients = new ConcurrentHashMap<>();
   private final Map<String, Long> failureTimesNanos = new ConcurrentHashMap<>();
-  private final Set<String> triedEntryAddresses = new HashSet<>();
+
   private volatile AdminClient entryClient;
   private @Nullable ReplicaMap replicaMap;
   private long replicaMapNanos;
@@ -95,6 +95,7 @@ final class SiteConnection {
   }
 
   private <T> T callWithFailover(EntryRequest<T> request) throws IOException {
+    Set<String> triedAddresses = new HashSet<>();
     while (true) {
       AdminClient client = entryClient;
       try {
@@ -102,7 +103,7 @@ final class SiteConnection {
       } catch (AdminClient.RejectedException | InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
-        if (!failoverEnabled || !replaceEntryNode(client)) {
+        if (!failoverEnabled || !replaceEntryNode(client, triedAddresses)) {
           throw e;
         }
         transfer.reportRetry(e);
@@ -111,10 +112,11 @@ final class SiteConnection {
   }
 
   /**
-   * Returns whether the entry node now differs from that of {@code failedClient}. Each address is
-   * tried at most once, which bounds the repetitions of a request.
+   * Returns whether the entry node now differs from that of {@code failedClient}. A request tries
+   * each address at most once, which bounds its repetitions.
    */
-  private synchronized boolean replaceEntryNode(AdminClient failedClient) throws IOException {
+  private synchronized boolean replaceEntryNode(
+      AdminClient failedClient, Set<String> triedAddresses) throws IOException {
     if (!entryClient.equals(failedClient)) {
       return true;
     }
@@ -130,7 +132,7 @@ final class SiteConnection {
             .distinct()
             .toList();
     for (String address : addresses) {
-      if (!triedEntryAddresses.add(address)) {
+      if (!triedAddresses.add(address)) {
         continue;
       }
       AdminClient candidate = clients.computeIfAbsent(address, failedClient::withAddress);

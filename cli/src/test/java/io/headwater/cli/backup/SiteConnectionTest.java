@@ -78,6 +78,36 @@ class SiteConnectionTest {
     }
   }
 
+  @Test
+  void failoverReturnsToANodeThatHasRestarted() throws Exception {
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var servers = new HttpServer[] {HttpServer.create(loopback, 0), HttpServer.create(loopback, 0)};
+    try {
+      var nodes =
+          List.of(
+              new ReplicaNode(0, "a-1", getAddress(servers[0]), true),
+              new ReplicaNode(1, "a-2", getAddress(servers[1]), true));
+      Map<String, Object> reply =
+          Map.of("site", "a", "epoch", 1, "epoch_id", "1.aa", "partitions", List.of(nodes));
+      serveJson(servers[0], reply);
+      serveJson(servers[1], reply);
+      var transfer = new Transfer(1, 1, new ProgressReporter(new PrintWriter(Writer.nullWriter())));
+      var site = new SiteConnection(new AdminClient(getAddress(servers[0])), transfer, true);
+      ReplicaMap expected = site.getReplicaMap();
+
+      for (int index : new int[] {0, 1, 0, 1}) {
+        InetSocketAddress address = servers[index].getAddress();
+        servers[index].stop(0);
+        assertThat(site.callEntryNode("/", "", ReplicaMap.class)).isEqualTo(expected);
+        servers[index] = HttpServer.create(address, 0);
+        serveJson(servers[index], reply);
+      }
+    } finally {
+      servers[0].stop(0);
+      servers[1].stop(0);
+    }
+  }
+
   private static String getAddress(HttpServer server) {
     return "127.0.0.1:" + server.getAddress().getPort();
   }
