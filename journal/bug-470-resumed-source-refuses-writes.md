@@ -6,7 +6,7 @@
   1. The [wait of a resumed source](bug-008-restarted-source-takes-writes.md) refused writes as `UNAVAILABLE`, which a node retries for `clients.hold_timeout`, 2 s.
      The wait lasts up to 3 s, and the pause itself counted toward those 2 s.
   2. The wait counted ticks of 25 ms. With a tick every 220 ms, its 1.5 s would take 13 s.
-- **Fixes.** The wait has its own failure, `AWAITING_SINKS`, for which the node extends the hold by `clients.stall_timeout`. It is never sent between nodes.
+- **Fixes.** The wait has its own failure, `AWAITING_SINKS`, for which the node extends the hold by `clients.stall_timeout`.
   Each tick adds its real duration, up to 250 ms.
 - **Tests.** `RoutingTest.onlyAWriteThatAwaitsTheSinksOutlastsTheHoldTimeout` and `SourceRestartTest.delayedTicksDoNotProlongTheWaitForAnUnreachableSink`; both failed before.
 
@@ -21,4 +21,5 @@ Sixteen clients wrote to real processes while all source nodes were paused. Each
 
 - **Cost.** A starved node gives its sinks less time to answer than before. Held writes keep their memory for longer.
 - **Not changed, by reading the code.** Each further pause of 1.5 s restarts the wait, because a promotion may have happened in it. A stall of one partition thread starts a wait only after 5 s.
-  `FLUSHALL` still fails after 3 s of waiting, and a sink still answers a forwarded write with `TRYAGAIN` after 2 s.
+- **Other kinds of write.** The source passes `AWAITING_SINKS` on to a forwarding sink, which extends its hold too, and `FLUSHALL` repeats such a page for as long.
+  `ForwardedWritesTest.sourceTellsASinkThatItAwaitsAnotherSink` and `NodeCommandsTest.repeatsAFlushWhileTheSourceAwaitsItsSinks` failed before.

@@ -1,7 +1,8 @@
-# Bug 485: a `WATCH` of more than 20,000 keys aborts needlessly (open)
+# Bug 485: a `WATCH` of more than 20,000 keys aborted needlessly
 
-- **Found by** an independent model that tested the fix of [bug 367](bug-367-transaction-of-many-keys.md), which causes it.
-- **Symptom.** If some of the keys have just expired, `EXEC` returns a null although none changed afterwards. Nothing is lost.
-- **Cause.** Such a `WATCH` runs beside other writes, so it predicts too low a version for the tombstones that it creates.
-- **Not fixed.** Repeating it after the deletes would not end while its keys keep expiring. Undoing 367's fix would stall other partitions again.
-- **Test.** `known-issues/clients/watch_of_many_expired_keys_aborts.py`
+- **Found by** an independent model that tested the fix of [bug 367](bug-367-transaction-of-many-keys.md), which caused it.
+- **Symptom.** If some of the keys had just expired, `EXEC` returned a null although none changed afterwards.
+- **Cause.** Such a `WATCH` runs beside other writes, so it predicted too low a version for the tombstones that it creates.
+- **Rejected.** Repeating it after the deletes would not end while its keys keep expiring. Undoing 367's fix would stall other partitions again.
+- **Fix.** The token of an absent key is the position at which the `WATCH` committed, which needs no prediction.
+- **Test.** `WatchFailureTest.watchThatDeletesAnExpiredKeyComparesWithItsOwnPosition`

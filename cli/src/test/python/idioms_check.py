@@ -74,9 +74,14 @@ def check_documented_retry_setting(url: str) -> None:
     assert count_effects_after_lost_reply(url, transaction=False, retry=no_retry) == 2
 
 
+def check_publish(client: RedisCluster) -> None:
+    assert client.publish("python:channel", "message") == 0
+
+
 if redis.VERSION >= (7, 4):  # Debian's version has no cluster transactions.
     check_documented_retry_setting(f"redis://{sys.argv[1]}")
 with RedisCluster.from_url(f"redis://{sys.argv[1]}") as cluster:
     check_lock(cluster)
     check_script(cluster)
+    check_publish(cluster)
 print("checked redis-py")

@@ -22,6 +22,7 @@ import io.headwater.cluster.model.Placement;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.operations.ConfirmationCalls;
 import io.headwater.cluster.operations.CopyOperations;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.DrainMessages;
@@ -38,7 +39,6 @@ import io.headwater.cluster.rpc.ControlMessage;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import io.headwater.cluster.rpc.ControlMessage.Request;
 import io.headwater.cluster.rpc.ControlMessage.Response;
-import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.rpc.RemoteCalls;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.cluster.status.LagReports;
@@ -46,8 +46,8 @@ import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.Address;
-import io.headwater.forwarding.Confirmation;
-import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.forwarding.ConfirmationRouter;
+import io.headwater.forwarding.NodeForwarder;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.protocol.EpochClaim;
@@ -62,7 +62,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,9 +83,6 @@ public final class ControlPlane {
 
   private static final long MAX_QUEUED_MESSAGE_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
-
-  private static final Procedure<ConfirmationQuery, Confirmation> AWAIT_CONFIRMATIONS =
-      new Procedure<>("await_confirmations", ConfirmationQuery.class, Confirmation.class);
 
   private final ControlContext context;
   private final Consensus consensus;
@@ -250,20 +246,13 @@ public final class ControlPlane {
     return new ForwardedScans(context, calls);
   }
 
-  /** Lets other nodes of the site reach {@code handler}. Call it before {@link #start}. */
-  public void serveConfirmationQueries(
-      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> handler) {
-    server.registerProcedure(AWAIT_CONFIRMATIONS, handler);
+  /** Lets the nodes of the site query {@code forwarder}. Call it before {@link #start}. */
+  public void serveConfirmationQueries(NodeForwarder forwarder) {
+    ConfirmationCalls.registerHandlers(server, forwarder);
   }
 
-  /** Sends {@code query} to the handler of the node that leads {@code partition}. */
-  public CompletableFuture<Confirmation> sendConfirmationQuery(
-      int partition, ConfirmationQuery query) {
-    Duration timeout = ConfirmationQuery.MAX_TIMEOUT.plusMillis(query.timeoutMillis());
-    return context
-        .runOperation(
-            () -> calls.callLeaders(AWAIT_CONFIRMATIONS, query, List.of(partition), timeout))
-        .thenApply(results -> results.requireAll().getFirst());
+  public ConfirmationRouter createConfirmationRouter(int partitionCount) {
+    return new ConfirmationCalls(context, calls, partitionCount);
   }
 
   public SiteOperations getOperations() {

@@ -1,6 +1,7 @@
 package io.headwater.command;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
@@ -11,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An operation that scans or deletes keys of any slots, and so is no transaction. */
-final class FunctionOperation<T> implements Operation {
+public final class FunctionOperation<T> implements Operation {
   final CompletableFuture<T> result = new CompletableFuture<>();
 
   /** Set before the result of a write completes. */
@@ -29,6 +30,19 @@ final class FunctionOperation<T> implements Operation {
     this.deletedKeys = deletedKeys;
     this.function = function;
     this.exceptionFactory = exceptionFactory;
+  }
+
+  /**
+   * Runs {@code reader} on this node, which must lead {@code partition}. It may run several times.
+   */
+  public static <T> CompletableFuture<T> submitRead(
+      KeyValueService service,
+      int partition,
+      Function<Keyspace, T> reader,
+      Function<Failure, Exception> exceptionFactory) {
+    var read = new FunctionOperation<>(List.of(), reader, exceptionFactory);
+    service.submitReads(partition, false, List.of(read));
+    return read.result;
   }
 
   @Override

@@ -43,12 +43,18 @@ public record PartitionScan(
    *
    * @param nextCursor 0 at the end of the partition
    * @param position includes the deletes of the page; null if it made no write
+   * @param deferred whether the page must be repeated, because of {@link Failure#AWAITING_SINKS}
    */
-  public record Page(List<byte[]> keys, long nextCursor, @Nullable Version position) {
+  public record Page(
+      List<byte[]> keys, long nextCursor, @Nullable Version position, boolean deferred) {
+    static final Page DEFERRED = new Page(List.of(), 0, null, true);
+
     public Page(List<byte[]> keys, long nextCursor) {
-      this(keys, nextCursor, null);
+      this(keys, nextCursor, null, false);
     }
   }
+
+  private static final class AwaitingSinksException extends Exception {}
 
   /** Runs a scan on the node that leads its partition. Thread-safe. */
   @FunctionalInterface
@@ -85,7 +91,10 @@ public record PartitionScan(
                     action.accept(keyspace);
                     return true;
                   },
-                  exceptionFactory);
+                  failure ->
+                      failure == Failure.AWAITING_SINKS
+                          ? new AwaitingSinksException()
+                          : exceptionFactory.apply(failure));
           service.submitWrites(partition, List.of(write));
           return write.result.thenApply(
               written -> {
@@ -102,11 +111,7 @@ public record PartitionScan(
             : CompletableFuture.completedFuture(true);
     return started
         .thenCompose(
-            _ -> {
-              var read = new FunctionOperation<>(List.of(), this::readPage, exceptionFactory);
-              service.submitReads(partition, false, List.of(read));
-              return read.result;
-            })
+            _ -> FunctionOperation.submitRead(service, partition, this::readPage, exceptionFactory))
         .thenCompose(
             page -> {
               // The last page writes in any case, because a sink may lack earlier deletes.
@@ -116,8 +121,13 @@ public record PartitionScan(
               List<Key> keys = page.keys.stream().map(Key::new).toList();
               return writer
                   .apply(keys, keyspace -> keys.forEach(keyspace::deleteRecord))
-                  .thenApply(position -> new Page(List.of(), page.nextCursor, position));
-            });
+                  .thenApply(position -> new Page(List.of(), page.nextCursor, position, false));
+            })
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof AwaitingSinksException
+                    ? CompletableFuture.completedFuture(Page.DEFERRED)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   public Page readPage(Keyspace keyspace) {
@@ -129,9 +139,10 @@ public record PartitionScan(
     long pageBytes = 0;
     do {
       visited.clear();
-      nextCursor =
-          keyspace.scanKeys(nextCursor, Math.min(remainingCount, STEP_KEY_COUNT), visited::add);
-      remainingCount -= Math.max(1, visited.size());
+      int stepCount = Math.min(remainingCount, STEP_KEY_COUNT);
+      nextCursor = keyspace.scanKeys(nextCursor, stepCount, visited::add);
+      // A short step has spent the time of a page on deleted keys.
+      remainingCount = visited.size() < stepCount ? 0 : remainingCount - visited.size();
       for (Key key : visited) {
         if ((glob == null || glob.matchesText(key.getBytes())) && matchesType(keyspace, key)) {
           keys.add(key.getBytes());

@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,12 @@ public interface Task {
   default boolean comparesChangeTokens() {
     return false;
   }
+
+  /**
+   * Receives the position of a write operation that consists of this task alone, after its last
+   * run.
+   */
+  default void setPosition(Version position) {}
 
   /** Writes the reply, or throws {@link CommandException}. Callers use {@link #evaluateTask}. */
   void runTask(Keyspace keyspace, ReplyWriter reply);

@@ -17,6 +17,14 @@ public record WatchedKey(Key key, Version changeToken, boolean present, long epo
     return new WatchedKey(key, keyspace.getChangeToken(key), present, keyspace.getEpoch());
   }
 
+  /**
+   * Returns this state for a {@code WATCH} that ran as a write and ended at {@code position}. Its
+   * own deletes of expired keys get their versions only then, and are no change.
+   */
+  public WatchedKey rebaseAbsence(Version position) {
+    return present ? this : new WatchedKey(key, position, false, epoch);
+  }
+
   /** Returns whether the key may have been written, deleted or expired since {@link #readFrom}. */
   boolean hasChanged(Keyspace keyspace) {
     // The record is read first, so that the comparison covers the record that the transaction sees.

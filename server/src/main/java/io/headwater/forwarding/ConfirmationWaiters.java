@@ -1,6 +1,9 @@
 package io.headwater.forwarding;
 
+import io.headwater.partition.Leader;
+import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +15,13 @@ final class ConfirmationWaiters {
   private record Waiter(
       ConfirmationQuery query, long startNanos, CompletableFuture<Confirmation> result) {}
 
+  private record PositionRead(long startNanos, CompletableFuture<Version> result) {}
+
   private final ForwardingContext context;
   private final LeaderView view;
   private final ReplyQueue replies;
   private final List<Waiter> waiters = new ArrayList<>();
+  private final List<PositionRead> positionReads = new ArrayList<>();
 
   ConfirmationWaiters(ForwardingContext context, LeaderView view, ReplyQueue replies) {
     this.context = context;
@@ -31,12 +37,34 @@ final class ConfirmationWaiters {
     }
   }
 
+  /**
+   * Completes {@code result} with a committed position that includes every acknowledged write. A
+   * write is acknowledged before it is applied, and may have been acknowledged by a later leader.
+   */
+  void readAcknowledgedPosition(CompletableFuture<Version> result) {
+    positionReads.add(new PositionRead(context.clock().getNanoTime(), result));
+    Leader leader = view.getLeader();
+    leader.confirmLeadership(
+        () -> result.complete(leader.getReplica().getAppliedState().position()));
+  }
+
   void answerWaiters() {
     waiters.removeIf(this::tryAnswerWaiter);
+    positionReads.removeIf(this::tryEndRead);
   }
 
   void failWaiters(RuntimeException cause) {
     waiters.forEach(waiter -> waiter.result.completeExceptionally(cause));
+    positionReads.forEach(read -> read.result.completeExceptionally(cause));
+  }
+
+  private boolean tryEndRead(PositionRead read) {
+    if (!read.result.isDone()
+        && context.hasElapsed(ConfirmationQuery.MAX_TIMEOUT, read.startNanos)) {
+      read.result.completeExceptionally(
+          new NotLeaderException(view.getLeader().getReplica().getPartition()));
+    }
+    return read.result.isDone();
   }
 
   private boolean tryAnswerWaiter(Waiter waiter) {

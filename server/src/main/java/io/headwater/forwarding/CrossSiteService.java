@@ -3,6 +3,7 @@ package io.headwater.forwarding;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
 import io.headwater.keyspace.KeyValueService;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,6 +28,10 @@ public interface CrossSiteService {
    * leader does not answer.
    */
   CompletableFuture<Confirmation> awaitConfirmations(int partition, ConfirmationQuery query);
+
+  /** Completes with the answers by partition. It lacks those whose leader has not answered. */
+  CompletableFuture<Map<Integer, SiteConfirmationQuery.Answer>> awaitSiteConfirmations(
+      SiteConfirmationQuery query);
 
   /** Returns the sinks of the deployment. */
   Set<String> getSinkNames();

@@ -3,10 +3,12 @@ package io.headwater.forwarding;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
+import io.headwater.forwarding.SiteConfirmationQuery.Answer;
 import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.record.Epochs;
+import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationControl;
@@ -14,12 +16,12 @@ import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.HeapBudget;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,17 +39,14 @@ public final class NodeForwarder implements CrossSiteService {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeForwarder.class);
 
   private final ForwardingContext context;
-  private final BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> remoteQuery;
+  private final ConfirmationRouter router;
   private final AtomicReferenceArray<@Nullable PartitionForwarder> forwarders;
   private final List<HeapBudget.Account> requestAccounts;
   private volatile @Nullable Supplier<Function<Arguments, Task>> taskFactory;
 
-  /** {@code remoteQuery} calls {@link #queryLocalLeader} on the node that leads a partition. */
-  public NodeForwarder(
-      ForwardingContext context,
-      BiFunction<Integer, ConfirmationQuery, CompletableFuture<Confirmation>> remoteQuery) {
+  public NodeForwarder(ForwardingContext context, ConfirmationRouter router) {
     this.context = context;
-    this.remoteQuery = remoteQuery;
+    this.router = router;
     forwarders = new AtomicReferenceArray<>(context.partitionCount());
     requestAccounts =
         Stream.generate(context.requestBudget()::openAccount)
@@ -83,7 +82,7 @@ public final class NodeForwarder implements CrossSiteService {
   public CompletableFuture<Confirmation> awaitConfirmations(
       int partition, ConfirmationQuery query) {
     return queryLocalLeader(partition, query)
-        .exceptionallyCompose(_ -> remoteQuery.apply(partition, query));
+        .exceptionallyCompose(_ -> router.sendQuery(partition, query));
   }
 
   /** Like {@link #awaitConfirmations}, but fails unless this node leads {@code partition}. */
@@ -92,6 +91,36 @@ public final class NodeForwarder implements CrossSiteService {
     runOnLeader(
         partition,
         forwarder -> forwarder.waiters.addWaiter(query, result),
+        () -> result.completeExceptionally(new ReplicationControl.NotLeaderException(partition)));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Answer>> awaitSiteConfirmations(
+      SiteConfirmationQuery query) {
+    return router.sendSiteQuery(query);
+  }
+
+  /** Fails unless this node leads {@code partition}. */
+  public CompletableFuture<Answer> answerSiteQuery(int partition, SiteConfirmationQuery query) {
+    Version knownPosition = query.positions().get(partition);
+    return (knownPosition == null
+            ? readAcknowledgedPosition(partition)
+            : CompletableFuture.completedFuture(knownPosition))
+        .thenCompose(
+            position ->
+                queryLocalLeader(
+                        partition,
+                        new ConfirmationQuery(
+                            position, query.requiredCount(), query.timeoutMillis()))
+                    .thenApply(confirmation -> new Answer(position, confirmation)));
+  }
+
+  private CompletableFuture<Version> readAcknowledgedPosition(int partition) {
+    var result = new CompletableFuture<Version>();
+    runOnLeader(
+        partition,
+        forwarder -> forwarder.waiters.readAcknowledgedPosition(result),
         () -> result.completeExceptionally(new ReplicationControl.NotLeaderException(partition)));
     return result;
   }

@@ -241,8 +241,7 @@ final class RequestReceiver {
       var failed =
           new ForwardMessage.Failed(
               switch (failure) {
-                case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS, LOADING, READ_ONLY ->
-                    Failure.SOURCE_UNAVAILABLE;
+                case NOT_LEADER, UNAVAILABLE, LOADING, READ_ONLY -> Failure.SOURCE_UNAVAILABLE;
                 default -> failure;
               });
       replica.getScheduler().execute(() -> replySender.accept(failed));

@@ -1,6 +1,7 @@
 package io.headwater.keyspace;
 
 import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,15 @@ public interface Keyspace {
   /** Returns whether {@link #getRecord} is not null. A write operation reads no record for that. */
   default boolean hasRecord(Key key) {
     return getRecord(key) != null;
+  }
+
+  /**
+   * Returns the expiry time of {@code key}, or {@link Records#NO_EXPIRY} if it has none or is
+   * absent.
+   */
+  default long getExpiryMillis(Key key) {
+    byte[] record = getRecord(key);
+    return record == null ? Records.NO_EXPIRY : Records.getExpiryMillis(record);
   }
 
   /** Returns the argument for a later {@link #hasChangedSince}. */
@@ -62,8 +72,8 @@ public interface Keyspace {
   default void recordFlush() {}
 
   /**
-   * Visits at least {@code minimumCount} keys, if there are that many, from {@code cursor} on. Only
-   * an operation submitted as a read may call this.
+   * Visits at least {@code minimumCount} keys, from {@code cursor} on, unless the partition ends or
+   * thousands of deleted keys precede them. Only an operation submitted as a read may call this.
    *
    * @param cursor a position below 2^32, which is the same on every replica; 0 for the first key
    * @return the next cursor, or 0 after the last key

@@ -151,8 +151,8 @@ public final class NodeCore implements KeyValueService {
                 new HeapBudget(poolBytes / 2, 0),
                 clock,
                 config.clients().forwardTimeout()),
-            controlPlane::sendConfirmationQuery);
-    controlPlane.serveConfirmationQueries(forwarder::queryLocalLeader);
+            controlPlane.createConfirmationRouter(config.cluster().partitionCount()));
+    controlPlane.serveConfirmationQueries(forwarder);
     replicas =
         new HostedReplicas(
             config.cluster().partitionCount(),
@@ -214,7 +214,7 @@ public final class NodeCore implements KeyValueService {
 
   @Override
   public boolean isLoading() {
-    return controlPlane.isLoading();
+    return controlPlane.isLoading() || controlPlane.hasSiteConflict();
   }
 
   @Override

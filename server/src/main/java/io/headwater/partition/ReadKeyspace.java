@@ -20,6 +20,9 @@ final class ReadKeyspace implements Keyspace {
   /** A scan cursor is this many leading bits of a key hash, so it is valid on every replica. */
   private static final int CURSOR_BITS = 32;
 
+  /** Bounds the time of one scan call, like a page of as many keys. */
+  private static final int MAX_SKIPPED_TOMBSTONES = 4096;
+
   private final PartitionView view;
   private final RemovedKeys removedKeys;
   private final byte @Nullable [] cachedRecord;
@@ -106,6 +109,12 @@ final class ReadKeyspace implements Keyspace {
   }
 
   @Override
+  public long getExpiryMillis(Key key) {
+    KeyMetadata metadata = readMetadata(key);
+    return metadata == null ? Records.NO_EXPIRY : metadata.expiryMillis();
+  }
+
+  @Override
   public Version getChangeToken(Key key) {
     KeyMetadata metadata = readMetadata(key);
     return metadata == null ? state.position() : metadata.version();
@@ -158,6 +167,7 @@ final class ReadKeyspace implements Keyspace {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private int visitedCount;
+          private int tombstoneCount;
           private long lastPrefix = -1;
           private long nextCursor;
 
@@ -167,13 +177,17 @@ final class ReadKeyspace implements Keyspace {
             if (prefix < cursor) {
               return true;
             }
-            if (visitedCount >= Math.max(1, minimumCount) && prefix != lastPrefix) {
+            if ((visitedCount >= Math.max(1, minimumCount)
+                    || tombstoneCount >= MAX_SKIPPED_TOMBSTONES)
+                && prefix != lastPrefix) {
               nextCursor = prefix;
               return false;
             }
             lastPrefix = prefix;
-            visitedCount++;
-            if (!metadata.isTombstone()) {
+            if (metadata.isTombstone()) {
+              tombstoneCount++;
+            } else {
+              visitedCount++;
               visitor.accept(key);
             }
             return true;

@@ -349,6 +349,10 @@ final class BlockedCommand {
       request.dropReply();
       request.reply.writeNullArray();
       finishWithoutElement();
+    } else if (connection.server.topology.get().sink()
+        && !connection.server.limits.forwardWrites()) {
+      request.reply.setError(Routing.formatFailure(connection.server, Failure.READ_ONLY, slot));
+      finishWithoutElement();
     } else if (connection.isReadAheadFull()) {
       request.reply.setError(Routing.MEMORY_ERROR);
       finishWithoutElement();

@@ -24,8 +24,14 @@ final class ClientKillCommand {
       reply.writeOk();
       return;
     }
+    reply.writeInteger(closeSessions(caller, parseFilters(caller, arguments, true)));
+  }
+
+  /** Parses the pairs of a name and a value after the subcommand, also for {@code CLIENT LIST}. */
+  static Predicate<Session> parseFilters(
+      Session caller, Arguments arguments, boolean skipsCallerByDefault) {
     Predicate<Session> filter = _ -> true;
-    boolean skipsCaller = true;
+    boolean skipsCaller = skipsCallerByDefault;
     for (int index = 2; index < arguments.getCount(); index += 2) {
       if (arguments.isKeyword(index, "skipme")
           && arguments.getKeyword(index + 1).matches("yes|no")) {
@@ -34,9 +40,7 @@ final class ClientKillCommand {
         filter = filter.and(parseFilter(arguments.getKeyword(index), arguments, index + 1));
       }
     }
-    reply.writeInteger(
-        closeSessions(
-            caller, skipsCaller ? filter.and(session -> session.id != caller.id) : filter));
+    return skipsCaller ? filter.and(session -> session.id != caller.id) : filter;
   }
 
   private static Predicate<Session> parseFilter(String name, Arguments arguments, int valueIndex) {

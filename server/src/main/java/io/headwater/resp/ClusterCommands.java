@@ -22,7 +22,14 @@ final class ClusterCommands {
     table.addQuery("cluster|slots", 2, ClusterCommands::writeSlots);
     table.addQuery("cluster|shards", 2, ClusterCommands::writeShards);
     addView(table, "nodes", ClusterCommands::writeNodes);
-    addView(table, "info", ClusterCommands::writeInfo);
+    table.addQuery(
+        "cluster|info",
+        2,
+        (session, _, reply) ->
+            writeInfo(
+                new ClusterLayout(session.server.topology.get()),
+                session.server.service.isLoading(),
+                reply));
     addView(
         table,
         "myid",
@@ -127,15 +134,18 @@ final class ClusterCommands {
     reply.writeText(text.toString());
   }
 
-  /** The state is "ok" while any slot is served, because clients refuse to connect otherwise. */
-  private static void writeInfo(ClusterLayout layout, ReplyWriter reply) {
+  /**
+   * An election leaves the state "ok" while any slot is served, because clients refuse to connect
+   * otherwise.
+   */
+  private static void writeInfo(ClusterLayout layout, boolean loading, ReplyWriter reply) {
     int servedCount =
         layout.ranges.stream().filter(SlotRange::served).mapToInt(SlotRange::getSlotCount).sum();
     long ownerCount =
         layout.ranges.stream().map(range -> range.getOwner().nodeId()).distinct().count();
     List<String> lines =
         List.of(
-            "cluster_state:" + (servedCount > 0 ? "ok" : "fail"),
+            "cluster_state:" + (servedCount > 0 && !loading ? "ok" : "fail"),
             "cluster_slots_assigned:" + Slots.SLOT_COUNT,
             "cluster_slots_ok:" + servedCount,
             "cluster_slots_pfail:0",

@@ -36,7 +36,7 @@ final class ConnectionCommands {
     table.addQuery("client|id", 2, (session, _, reply) -> reply.writeInteger(session.id));
     table.addQuery(
         "client|info", 2, (session, _, reply) -> reply.writeText(formatSession(session)));
-    table.addQuery("client|list", 2, ConnectionCommands::listClients);
+    table.addQuery("client|list", -2, ConnectionCommands::listClients);
     table.addQuery("client|getname", 2, ConnectionCommands::getName);
     table.addSessionCommand("client|setname", 3, ConnectionCommands::setName);
     table.addSessionCommand("client|setinfo", 4, ConnectionCommands::setLibrary);
@@ -48,6 +48,11 @@ final class ConnectionCommands {
       reply.writeBulk("pong");
       reply.writeBulk(arguments.getCount() == 1 ? new byte[0] : arguments.getBytes(1));
       return;
+    }
+    if (arguments.getCount() <= 2
+        && !session.subscriptions.isSubscribed()
+        && session.server.service.isLoading()) {
+      throw new CommandException(Routing.LOADING_ERROR);
     }
     switch (arguments.getCount()) {
       case 1 -> reply.writeStatus("PONG");
@@ -140,6 +145,7 @@ final class ConnectionCommands {
   private static void listClients(Session session, Arguments arguments, ReplyWriter reply) {
     reply.writeText(
         session.server.sessions.stream()
+            .filter(ClientKillCommand.parseFilters(session, arguments, false))
             .sorted(Comparator.comparingLong(other -> other.id))
             .map(ConnectionCommands::formatSession)
             .collect(Collectors.joining()));

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** {@code INFO}, {@code CONFIG GET}, {@code ROLE} and {@code TIME}. */
@@ -29,26 +31,48 @@ final class InfoCommands {
 
   private static final List<String> ALL_SECTIONS = List.of("all", "default", "everything");
 
+  /** Samples the keyspace first, unless it is part of a transaction. */
+  private static final class InfoQuery implements ServerCommands.PreparedQueryHandler {
+    @Override
+    public CompletableFuture<?> prepareQuery(Session session, Arguments arguments) {
+      ServerState server = session.server;
+      return parseSections(arguments).test("keyspace")
+          ? server.expirySampler.refreshSample(listLedPartitions(server.topology.get()))
+          : CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void runCommand(Session session, Arguments arguments, ReplyWriter reply) {
+      getInfo(session, arguments, reply);
+    }
+  }
+
   private InfoCommands() {}
 
   static void addCommands(ServerCommands table) {
-    table.addQuery("info", -1, InfoCommands::getInfo);
+    table.addQuery("info", -1, new InfoQuery());
     table.addQuery("config|get", -3, InfoCommands::getConfig);
     table.addQuery("role", 1, (_, _, reply) -> writeRole(reply));
     table.addQuery("time", 1, (_, _, reply) -> writeTime(Instant.now(), reply));
   }
 
-  private static void getInfo(Session session, Arguments arguments, ReplyWriter reply) {
+  /** Returns whether the section with a lower-case name is requested. */
+  private static Predicate<String> parseSections(Arguments arguments) {
     Set<String> requested = new HashSet<>();
     for (int index = 1; index < arguments.getCount(); index++) {
       requested.add(arguments.getKeyword(index));
     }
     boolean all = requested.isEmpty() || !Collections.disjoint(requested, ALL_SECTIONS);
+    return name -> all || requested.contains(name);
+  }
+
+  private static void getInfo(Session session, Arguments arguments, ReplyWriter reply) {
+    Predicate<String> requestedSections = parseSections(arguments);
     StringJoiner text = new StringJoiner("\r\n");
     createSections(session.server)
         .forEach(
             (name, lines) -> {
-              if (all || requested.contains(name.toLowerCase(Locale.ROOT))) {
+              if (requestedSections.test(name.toLowerCase(Locale.ROOT))) {
                 text.add(
                     "# "
                         + name
@@ -89,8 +113,7 @@ final class InfoCommands {
                 + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()),
             "mem_clients_normal:" + metrics.getMemoryBytes(),
             "maxmemory_policy:noeviction"));
-    // Loading concerns single partitions, and the commands for those get a LOADING error.
-    sections.put("Persistence", List.of("loading:0"));
+    sections.put("Persistence", List.of("loading:" + (server.service.isLoading() ? 1 : 0)));
     sections.put(
         "Stats",
         List.of(
@@ -111,17 +134,28 @@ final class InfoCommands {
     replication.addAll(server.crossSite.getSourceInfo().formatFields(':'));
     sections.put("Replication", replication);
     sections.put("Cluster", List.of("cluster_enabled:1"));
-    long keyCount = countLedKeys(server, topology);
-    sections.put("Keyspace", keyCount == 0 ? List.of() : List.of("db0:keys=" + keyCount));
+    long keyCount =
+        listLedPartitions(topology).stream().mapToLong(server.service::getKeyCount).sum();
+    ExpirySampler.Sample sample = server.expirySampler.getSample();
+    sections.put(
+        "Keyspace",
+        keyCount == 0
+            ? List.of()
+            : List.of(
+                "db0:keys=%d,expires=%d,avg_ttl=%d"
+                    .formatted(
+                        keyCount,
+                        sample.estimateExpiringCount(keyCount),
+                        sample.getMeanTtlMillis())));
     return sections;
   }
 
-  private static long countLedKeys(ServerState server, Topology topology) {
+  private static List<Integer> listLedPartitions(Topology topology) {
     return new ClusterLayout(topology)
         .ranges.stream()
             .filter(range -> range.served() && Routing.isLocal(topology, range.getOwner()))
-            .mapToLong(range -> server.service.getKeyCount(range.partition()))
-            .sum();
+            .map(ClusterLayout.SlotRange::partition)
+            .toList();
   }
 
   /** Describes a primary without replicas, as {@code CLUSTER NODES} does. Its offset is 0. */

@@ -2,7 +2,6 @@ package io.headwater.resp;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.Command;
-import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandException;
 import io.headwater.command.CommandTable;
@@ -25,8 +24,14 @@ final class IntrospectionCommands {
         (session, _, reply) -> reply.writeInteger(session.server.commands.getCommands().size()));
     table.addQuery(
         "command|list",
-        2,
-        (session, _, reply) -> writeNames(session.server.commands.getCommands(), reply));
+        -2,
+        (session, arguments, reply) -> {
+          if (arguments.getCount() > 2) {
+            throw new CommandException(
+                "ERR COMMAND LIST does not support the option '" + arguments.getExcerpt(2) + "'");
+          }
+          writeNames(session.server.commands.getCommands(), reply);
+        });
   }
 
   private static void writeNames(List<Command> commands, ReplyWriter reply) {
@@ -59,16 +64,12 @@ final class IntrospectionCommands {
   /** Writes the ten fields of Redis 7: name, arity, flags, key positions, and four lists. */
   private static void writeCommand(CommandTable table, Command command, ReplyWriter reply) {
     KeyPositions keys = command.keys();
-    List<String> flags = new ArrayList<>();
+    List<String> flags = CommandFlags.listFlags(command);
     List<String> categories = new ArrayList<>(List.of("@" + command.category()));
-    // Valkey does not flag EVAL as a write.
-    boolean script = command.handler() instanceof ServerCommands.TaskHandler;
-    if (command.access() == Access.READ || (command.access() == Access.WRITE && !script)) {
-      flags.add(command.access() == Access.WRITE ? "write" : "readonly");
-      categories.add(command.access() == Access.WRITE ? "@write" : "@read");
-    }
-    if (keys.countIndex() > 0) {
-      flags.add("movablekeys");
+    if (flags.contains("write")) {
+      categories.add("@write");
+    } else if (flags.contains("readonly")) {
+      categories.add("@read");
     }
     reply.writeArrayHeader(10);
     reply.writeBulk(command.name());

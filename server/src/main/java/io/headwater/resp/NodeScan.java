@@ -307,7 +307,7 @@ final class NodeScan {
   private void failRequest(int partition) {
     finishWithError(
         connection.server.service.isLoading()
-            ? "LOADING The site lacks its data; see `headwater status`"
+            ? Routing.LOADING_ERROR
             : "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
   }
 

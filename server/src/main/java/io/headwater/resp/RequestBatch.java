@@ -199,6 +199,9 @@ final class RequestBatch implements Operation, TaskBatch {
   @Override
   public void setPosition(Version evaluatedPosition) {
     proposedPosition = evaluatedPosition;
+    if (tasks.size() == 1) {
+      tasks.getFirst().task.setPosition(evaluatedPosition);
+    }
   }
 
   @Override

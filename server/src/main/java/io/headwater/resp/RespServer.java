@@ -7,6 +7,7 @@ import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
 import io.headwater.runtime.DescriptorBudget;
+import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
 import io.headwater.transport.PeerNetwork;
@@ -77,12 +78,12 @@ public final class RespServer implements AutoCloseable {
       PartitionScan.Forwarder scanForwarder,
       PeerNetwork peers,
       Supplier<Topology> topology) {
-    EventExecutor deliveryLoop = eventLoops.next();
+    var scheduler = new EventLoopScheduler(eventLoops.next());
     var broker =
         new MessageBroker(
             peers,
             topology,
-            task -> Dispatcher.executeTask(deliveryLoop, task),
+            scheduler,
             new FanOutPacer(
                 metrics.unsentMessageBytes::get,
                 metrics.memoryBytes::get,
@@ -91,7 +92,16 @@ public final class RespServer implements AutoCloseable {
         address,
         eventLoops,
         new ServerState(
-            service, crossSite, scanForwarder, broker, topology, limits, security, metrics));
+            service,
+            crossSite,
+            scanForwarder,
+            broker,
+            topology,
+            limits,
+            security,
+            metrics,
+            scheduler,
+            new SystemClock()));
   }
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {

@@ -17,6 +17,7 @@ final class Routing {
       "READONLY You can't write against a read only replica. This site is a sink.";
   static final String MEMORY_ERROR =
       "TRYAGAIN The node's memory for client requests and replies is exhausted";
+  static final String LOADING_ERROR = "LOADING The site lacks its data; see `headwater status`";
   static final String CLOSING_ERROR =
       "TRYAGAIN The command did not take effect: the connection is closing";
   static final String STALL_ERROR =
@@ -84,6 +85,9 @@ final class Routing {
   }
 
   static String formatFailure(ServerState server, Failure failure, int slot) {
+    if (failure == Failure.AWAITING_SINKS && server.topology.get().sink()) {
+      return formatFailure(server, Failure.SOURCE_UNAVAILABLE, slot);
+    }
     return switch (failure) {
       case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS ->
           "CLUSTERDOWN No leader is serving slot " + slot;

@@ -10,6 +10,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The rows of the command table that need a connection or the topology. */
 final class ServerCommands {
@@ -25,6 +26,7 @@ final class ServerCommands {
   /** A {@link SessionHandler} that changes nothing, so that a transaction may contain it. */
   @FunctionalInterface
   interface QueryHandler extends SessionHandler {
+
     /** Writes the result or the error. */
     default void evaluateQuery(Session session, Arguments arguments, ReplyWriter reply) {
       try {
@@ -33,6 +35,12 @@ final class ServerCommands {
         reply.setError(error.getMessage());
       }
     }
+  }
+
+  /** A query that, outside a transaction, first refreshes its data. */
+  interface PreparedQueryHandler extends QueryHandler {
+    /** Runs once earlier requests are answered. The result must complete normally, and soon. */
+    CompletableFuture<?> prepareQuery(Session session, Arguments arguments);
   }
 
   /** A command that calls {@link Connection#finishRequest} itself, unless it throws. */

@@ -10,6 +10,8 @@ import io.headwater.config.ClientLimits;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.Scheduler;
 import io.headwater.script.ScriptCache;
 import io.headwater.script.ScriptEngine;
 import io.headwater.security.NodeSecurity;
@@ -28,6 +30,8 @@ final class ServerState {
   final ScanScope scanScope;
   final MessageBroker broker;
   final KeyWaiters keyWaiters = new KeyWaiters();
+  final SiteWaits siteWaits;
+  final ExpirySampler expirySampler;
   final SlowLog slowLog = new SlowLog();
   final ClientLimits limits;
   final @Nullable NodeSecurity security;
@@ -49,7 +53,12 @@ final class ServerState {
       Supplier<Topology> topology,
       ClientLimits limits,
       @Nullable NodeSecurity security,
-      ClientMetrics metrics) {
+      ClientMetrics metrics,
+      Scheduler scheduler,
+      Clock clock) {
+    siteWaits =
+        new SiteWaits(crossSite, () -> topology.get().partitions().size(), scheduler, clock);
+    expirySampler = new ExpirySampler(service, scheduler, clock);
     this.service = service;
     this.crossSite = crossSite;
     this.topology = topology;

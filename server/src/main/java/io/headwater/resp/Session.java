@@ -100,6 +100,21 @@ final class Session {
 
   private void runCommand(Request request, Command command, Arguments arguments) {
     switch (command.handler()) {
+      case ServerCommands.PreparedQueryHandler handler ->
+          connection.runAlone(
+              request,
+              () -> {
+                var _ =
+                    handler
+                        .prepareQuery(this, arguments)
+                        .thenRunAsync(
+                            () -> {
+                              handler.evaluateQuery(this, arguments, request.reply);
+                              request.chargeReplyOrFail(connection.memory);
+                              connection.finishRequest(request);
+                            },
+                            connection.dispatcher::executeTask);
+              });
       case QueryHandler handler ->
           server.keylessScriptRunner.runQuery(
               connection,

@@ -3,6 +3,7 @@ package io.headwater.resp;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.PartitionScan;
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SiteFlush {
   private static final int PAGE_KEY_COUNT = 512;
   private static final int MAX_CONCURRENT_PARTITIONS = 16;
+  private static final int RETRY_DELAY_MILLIS = 50;
 
   private final Connection connection;
   private final Request request;
@@ -61,6 +63,10 @@ final class SiteFlush {
   }
 
   private void deletePage(int partition, long cursor) {
+    deletePage(partition, cursor, System.nanoTime());
+  }
+
+  private void deletePage(int partition, long cursor, long firstAttemptNanos) {
     var scan = new PartitionScan(cursor, PAGE_KEY_COUNT, null, null, /* deletesKeys= */ true);
     var _ =
         connection
@@ -69,7 +75,16 @@ final class SiteFlush {
             .forwardScan(partition, scan)
             .whenCompleteAsync(
                 (page, failure) -> {
-                  if (failure != null) {
+                  ClientLimits limits = connection.server.limits;
+                  if (failure == null
+                      && page.deferred()
+                      && System.nanoTime() - firstAttemptNanos
+                          < limits.holdTimeout().plus(limits.stallTimeout()).toNanos()) {
+                    connection.dispatcher.scheduleTask(
+                        () -> deletePage(partition, cursor, firstAttemptNanos), RETRY_DELAY_MILLIS);
+                    return;
+                  }
+                  if (failure != null || page.deferred()) {
                     error =
                         "ERR the flush is incomplete: partition "
                             + partition

@@ -15,6 +15,7 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
@@ -85,8 +86,12 @@ final class TransactionState {
 
     @Override
     public boolean readsRecords() {
-      // An operation on large records runs beside others, and could not predict a delete's version.
       return false;
+    }
+
+    @Override
+    public void setPosition(Version position) {
+      result.replaceAll(watched -> watched.rebaseAbsence(position));
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.headwater.command.Command;
 import io.headwater.command.CommandException;
 import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
+import io.headwater.resp.SiteWaits.SiteWait;
 import io.headwater.resp.WrittenPositions.PartitionPosition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,12 +15,17 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One {@code WAIT numsinks timeout}: replies with the number of sinks that hold all acknowledged
- * writes of its connection.
+ * One {@code WAIT numsinks timeout}: replies with the number of sinks that hold every write that
+ * the site acknowledged before it. Cluster clients and pools choose its connection themselves, so
+ * the writes of that connection do not suffice. Those are checked too, because a promotion may have
+ * lost them earlier.
  */
 final class WaitCommand {
   static final String LOST_ERROR =
       "ERR a promotion may have lost an earlier write of this connection";
+
+  static final String SITE_LOST_ERROR =
+      "ERR a promotion has lost a write that this site acknowledged before WAIT";
 
   /** How long after the command's timeout a leader's answer still counts. */
   private static final long ANSWER_GRACE_MILLIS = 1000;
@@ -67,19 +73,20 @@ final class WaitCommand {
         .writtenPositions
         .listPositions()
         .forEach(written -> sinksByPosition.put(written, new HashSet<>()));
-    queryLeaders();
+    joinSiteWait(timeoutMillis);
   }
 
-  private void queryLeaders() {
-    Set<PartitionPosition> positions = sinksByPosition.keySet();
-    if (positions.isEmpty()) {
-      finishWait();
-      return;
-    }
-    pendingQueryCount = positions.size();
+  private void joinSiteWait(long waitMillis) {
+    queryLeaders(
+        connection.server.siteWaits.joinWait(new SiteWaits.Condition(requiredCount, waitMillis)));
+  }
+
+  /** One round. It ends soon even without a timeout, so that the command notices a close. */
+  private void queryLeaders(SiteWait siteWait) {
+    pendingQueryCount = sinksByPosition.size() + 1;
     long remainingMillis = Math.clamp(getRemainingMillis(), 0, Integer.MAX_VALUE);
     long queryMillis = Math.min(remainingMillis, ConfirmationQuery.MAX_TIMEOUT.toMillis());
-    for (PartitionPosition written : positions) {
+    for (PartitionPosition written : sinksByPosition.keySet()) {
       var _ =
           connection
               .server
@@ -91,9 +98,19 @@ final class WaitCommand {
               .completeOnTimeout(
                   Confirmation.NONE, remainingMillis + ANSWER_GRACE_MILLIS, TimeUnit.MILLISECONDS)
               .thenAcceptAsync(
-                  confirmation -> receiveConfirmation(written, confirmation),
+                  confirmation -> {
+                    receiveConfirmation(written, confirmation);
+                    finishQuery(siteWait);
+                  },
                   connection.channel.eventLoop());
     }
+    var _ =
+        siteWait
+            .getResult()
+            .copy()
+            .completeOnTimeout(
+                Confirmation.NONE, ConfirmationQuery.MAX_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .thenRunAsync(() -> finishQuery(siteWait), connection.channel.eventLoop());
   }
 
   private void receiveConfirmation(PartitionPosition written, Confirmation confirmation) {
@@ -105,38 +122,46 @@ final class WaitCommand {
     } else if (confirmation.sinkNames().containsAll(connection.server.crossSite.getSinkNames())) {
       connection.writtenPositions.removeIfSuperseded(written);
     }
-    if (--pendingQueryCount > 0 || !connection.isOpen()) {
+  }
+
+  private void finishQuery(SiteWait siteWait) {
+    if (--pendingQueryCount > 0) {
       return;
     }
-    if (lost || countSinks() >= requiredCount || getRemainingMillis() <= 0) {
-      finishWait();
+    boolean siteAnswered = siteWait.getResult().isDone();
+    Confirmation site = siteWait.getResult().getNow(Confirmation.NONE);
+    Set<String> sinkNames = new HashSet<>(connection.server.crossSite.getSinkNames());
+    sinkNames.retainAll(site.sinkNames());
+    boolean siteInsufficient = siteAnswered && sinkNames.size() < requiredCount;
+    sinksByPosition.values().forEach(sinkNames::retainAll);
+    long remainingMillis = getRemainingMillis();
+    if (lost || site.lost()) {
+      request.reply.setError(lost ? LOST_ERROR : SITE_LOST_ERROR);
+    } else if (siteAnswered
+        ? sinkNames.size() >= requiredCount || remainingMillis <= 0
+        : remainingMillis <= -ANSWER_GRACE_MILLIS) {
+      request.reply.writeInteger(sinkNames.size());
     } else if (connection.isEnding()) {
       // The commands behind this one must not run before its condition holds.
       connection.closeAfterReplies();
-      // After TRYAGAIN, a library would repeat WAIT on a connection that has no writes to wait for.
       request.reply.setError("ERR WAIT ended before its timeout: the connection is closing");
-      connection.finishRequest(request);
+    } else if (siteInsufficient) {
+      // A sink that had confirmed the writes has been removed.
+      siteWait.leaveWait();
+      joinSiteWait(remainingMillis);
+      return;
     } else {
-      connection.dispatcher.scheduleTask(this::queryLeaders, Dispatcher.RETRY_INTERVAL_MILLIS);
+      connection.dispatcher.scheduleTask(
+          () -> queryLeaders(siteWait), Dispatcher.RETRY_INTERVAL_MILLIS);
+      return;
     }
-  }
-
-  private int countSinks() {
-    Set<String> sinkNames = new HashSet<>(connection.server.crossSite.getSinkNames());
-    sinksByPosition.values().forEach(sinkNames::retainAll);
-    return sinkNames.size();
+    siteWait.leaveWait();
+    if (connection.isOpen()) {
+      connection.finishRequest(request);
+    }
   }
 
   private long getRemainingMillis() {
     return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-  }
-
-  private void finishWait() {
-    if (lost) {
-      request.reply.setError(LOST_ERROR);
-    } else {
-      request.reply.writeInteger(countSinks());
-    }
-    connection.finishRequest(request);
   }
 }

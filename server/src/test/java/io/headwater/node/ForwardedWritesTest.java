@@ -9,6 +9,7 @@ import io.headwater.config.Address;
 import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.forwarding.CrossSiteService;
+import io.headwater.forwarding.SiteConfirmationQuery;
 import io.headwater.forwarding.SourceInfo;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
@@ -26,6 +27,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -360,6 +362,40 @@ class ForwardedWritesTest {
     sites.waitUntilStreaming("b-1");
     assertThat(awaitConfirmation("a-1", lostPosition)).isEqualTo(Confirmation.LOST);
     assertThat(countConfirmations("b-1", batch.position)).isEqualTo(2);
+  }
+
+  @Test
+  void sourceTellsASinkThatItAwaitsAnotherSink() {
+    startSites(10, 1);
+    SimulatedProcess source = sites.hosts.get("a-1").process;
+    source.pause();
+    sites.cutSite("c");
+    sites.simulator.runFor(Duration.ofMillis(1800));
+    source.resume();
+    sites.simulator.runFor(Duration.ofMillis(500));
+
+    assertThat(forwardCommands("b", "INCR n")).isEqualTo(Failure.AWAITING_SINKS.name());
+  }
+
+  @Test
+  void siteQueryAtAnyNodeCoversTheLastAcknowledgedWrite() {
+    startSites(10, 3);
+    sites.cutSite("c");
+    var query = new SiteConfirmationQuery(Map.of(), 1, 500);
+    for (String node : List.of("a-1", "a-2", "a-3")) {
+      List<Version> positions = new ArrayList<>();
+      findLeader("a").submitWrites(0, List.of(new PositionRecorder(positions)));
+      sites.simulator.runUntil(() -> !positions.isEmpty(), CoreDeployment.TIMEOUT);
+
+      assertThat(
+              sites.awaitResult(
+                  sites.getCore(node).getCrossSiteService().awaitSiteConfirmations(query)))
+          .containsExactly(
+              Map.entry(
+                  0,
+                  new SiteConfirmationQuery.Answer(
+                      positions.getFirst(), new Confirmation(Set.of("b"), false))));
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.command.PartitionScan;
 import io.headwater.command.StagedKeyspace;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
@@ -10,10 +11,12 @@ import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,26 @@ class KeyspaceIsolationTest {
   void waitUntilWritable() {
     deployment.waitUntilReady();
     deployment.waitUntilStreaming("a-1");
+  }
+
+  @Test
+  void scanSkipsManyTombstonesInOnePage() {
+    List<Key> keys =
+        IntStream.range(0, 5000)
+            .mapToObj(index -> new Key(("{watched}" + index).getBytes(UTF_8)))
+            .toList();
+    deployment.writeKey("a-1", NAME);
+    runStaged(0, keyspace -> keys.forEach(keyspace::deleteWrittenRecord));
+
+    List<PartitionScan.Page> pages = new ArrayList<>();
+    do {
+      long cursor = pages.isEmpty() ? 0 : pages.getLast().nextCursor();
+      pages.add(runOperation(false, new PartitionScan(cursor, 10, null, null)::readPage));
+    } while (pages.getLast().nextCursor() != 0);
+
+    // One page would mean that no limit applies to the skipped tombstones.
+    assertThat(pages).hasSize(2);
+    assertThat(pages).flatMap(PartitionScan.Page::keys).hasSize(1);
   }
 
   @Test

@@ -31,6 +31,18 @@ class BlockingCommandsTest {
     server.close();
   }
 
+  @Test
+  void blockedPopFailsOnceItsSiteIsASink() throws IOException {
+    WireClient worker = server.connectClient();
+    worker.sendCommands("BLPOP jobs 0");
+    // The second call follows the attempt that has found no element.
+    await().until(() -> server.service.submitCallCount.get() >= 2);
+
+    server.setLeaders(true, _ -> 0);
+
+    assertThat(worker.readReply().toString()).startsWith("-READONLY");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -542,6 +542,35 @@ class ForwardingTest {
     assertThat(client.readReplies(1)).containsExactly(":2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"PING", "SET a 1"})
+  void waitCountsNoSinkThatLacksAWriteOfAnotherConnection(String earlierCommand)
+      throws IOException {
+    server.setLeaders(false, _ -> 0);
+    source.confirmer = _ -> confirmSinks("b", "c");
+    client.callCommand(earlierCommand);
+
+    source.siteConfirmer = partition -> partition == 3 ? confirmSinks("b") : confirmSinks("b", "c");
+    assertThat(client.callCommands("WAIT 2 50", "WAIT 0 0")).containsExactly(":1", ":1");
+    source.siteConfirmer = partition -> partition == 3 ? null : confirmSinks("b", "c");
+    assertThat(client.callCommands("WAIT 1 50")).containsExactly(":0");
+    source.siteConfirmer = partition -> partition == 3 ? Confirmation.LOST : confirmSinks("b", "c");
+    assertThat(client.callCommands("WAIT 1 0")).containsExactly("-" + WaitCommand.SITE_LOST_ERROR);
+  }
+
+  @Test
+  void waitDoesNotFollowLaterWritesOfTheSite() throws IOException {
+    source.siteConfirmer = _ -> Confirmation.NONE;
+    client.sendCommands("WAIT 1 0");
+    await().until(() -> source.siteQueries.size() >= 3);
+    source.siteConfirmer = _ -> confirmSinks("b");
+
+    assertThat(client.readReplies(1)).containsExactly(":1");
+    assertThat(source.siteQueries.stream().skip(1))
+        .allSatisfy(
+            query -> assertThat(query.positions().values()).containsOnly(new Version(1, 1)));
+  }
+
   @Test
   void waitFailsIfTheNodeStopsBeforeItsTimeout() throws IOException {
     server.setLeaders(false, _ -> 0);

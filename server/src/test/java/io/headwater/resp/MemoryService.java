@@ -36,6 +36,7 @@ final class MemoryService implements KeyValueService {
   final AtomicInteger watchCount = new AtomicInteger();
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
   volatile boolean holding;
+  volatile boolean loading;
   volatile Version position = new Version(1, 1);
 
   private final Map<Integer, MemoryKeyspace> keyspaces = new HashMap<>();
@@ -128,6 +129,11 @@ final class MemoryService implements KeyValueService {
   @Override
   public synchronized long getKeyCount(int partition) {
     return keyspaces.containsKey(partition) ? keyspaces.get(partition).getKeyCount() : 0;
+  }
+
+  @Override
+  public boolean isLoading() {
+    return loading;
   }
 
   private void submitOperations(

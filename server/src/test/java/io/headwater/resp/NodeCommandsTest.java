@@ -36,12 +36,69 @@ class NodeCommandsTest {
         .isTrue();
     assertThat(client.callCommand("KEYS *").elements()).hasSize(12_100);
     assertThat(client.callCommand("INFO keyspace").text())
-        .isEqualTo("# Keyspace\r\ndb0:keys=12100\r\n");
+        .isEqualTo("# Keyspace\r\ndb0:keys=12100,expires=0,avg_ttl=0\r\n");
     assertThat(
             Set.copyOf(
                 client.callCommands(Collections.nCopies(50, "RANDOMKEY").toArray(String[]::new))))
         .hasSizeGreaterThan(5);
     assertThat(client.callCommands("FLUSHALL", "DBSIZE")).containsExactly("+OK", ":0");
+  }
+
+  @Test
+  void reportsExpiringKeysInTheFieldsOfValkey() throws IOException {
+    client.callCommands("SET a 1 PX 10000", "SET b 1 PX 30000", "SET c 1");
+
+    assertThat(client.callCommand("INFO keyspace").text())
+        .endsWith("db0:keys=3,expires=2,avg_ttl=20000\r\n");
+  }
+
+  @Test
+  void answersInfoWhilePartitionsAreStalled() throws IOException {
+    client.callCommand("SET a 1");
+    server.service.holding = true;
+
+    assertThat(client.callCommand("INFO").text()).contains("db0:keys=1,expires=0,avg_ttl=0");
+  }
+
+  @Test
+  void failsHealthChecksOnlyWhileTheSiteIsLoading() throws IOException {
+    server.service.loading = true;
+    assertThat(client.callCommand("PING").toString()).startsWith("-LOADING");
+    assertThat(client.callCommand("INFO persistence").text()).contains("loading:1");
+    assertThat(client.callCommand("CLUSTER INFO").text()).contains("cluster_state:fail");
+    assertThat(server.connectClient().callCommands("SUBSCRIBE a", "PING")).endsWith("*[$pong, $]");
+
+    server.service.loading = false;
+    assertThat(client.callCommand("PING")).hasToString("+PONG");
+    assertThat(client.callCommand("INFO persistence").text()).contains("loading:0");
+    assertThat(client.callCommand("CLUSTER INFO").text()).contains("cluster_state:ok");
+  }
+
+  @Test
+  void repeatsAFlushWhileTheSourceAwaitsItsSinks() throws IOException {
+    writeKeys("key", 10);
+    server.service.holding = true;
+    client.sendCommands("FLUSHALL");
+    MemoryService.Submission firstWrite = server.service.takeSubmission();
+    await().until(() -> server.service.heldSubmissions.size() == TestServer.PARTITION_COUNT - 1);
+    server.service.holding = false;
+
+    firstWrite.operation().onFailure(Failure.AWAITING_SINKS);
+    server.service.heldSubmissions.forEach(server.service::completeSubmission);
+
+    assertThat(client.readReply()).hasToString("+OK");
+    assertThat(client.callCommand("DBSIZE")).hasToString(":0");
+  }
+
+  @Test
+  void listsTheClientsThatMatchAFilter() throws IOException {
+    server.connectClient().callCommand("CLIENT SETNAME other");
+
+    assertThat(client.callCommand("CLIENT LIST").text()).hasLineCount(2);
+    assertThat(client.callCommand("CLIENT LIST TYPE normal NAME other").text())
+        .hasLineCount(1)
+        .contains("name=other");
+    assertThat(client.callCommand("CLIENT LIST TYPE")).hasToString("-ERR syntax error");
   }
 
   @Test

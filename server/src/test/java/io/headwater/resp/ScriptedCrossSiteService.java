@@ -8,9 +8,13 @@ import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.forwarding.ForwardedBatch;
+import io.headwater.forwarding.SiteConfirmationQuery;
+import io.headwater.forwarding.SiteConfirmationQuery.Answer;
 import io.headwater.forwarding.SourceInfo;
 import io.headwater.record.Version;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -18,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** A {@link CrossSiteService} whose calls a test answers. */
@@ -27,6 +32,10 @@ final class ScriptedCrossSiteService implements CrossSiteService {
   volatile Set<String> sinkNames = Set.of("b", "c");
   volatile Function<Version, Confirmation> confirmer = _ -> Confirmation.NONE;
   volatile boolean stalled;
+  final Queue<SiteConfirmationQuery> siteQueries = new ConcurrentLinkedQueue<>();
+
+  /** Answers site queries by partition. Null is a leader that does not answer. */
+  volatile IntFunction<Confirmation> siteConfirmer = _ -> new Confirmation(sinkNames, false);
 
   @Override
   public void acceptForwardedBatches(Supplier<Function<Arguments, Task>> factory) {
@@ -44,6 +53,22 @@ final class ScriptedCrossSiteService implements CrossSiteService {
     return stalled
         ? new CompletableFuture<>()
         : CompletableFuture.completedFuture(confirmer.apply(query.position()));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Answer>> awaitSiteConfirmations(
+      SiteConfirmationQuery query) {
+    siteQueries.add(query);
+    Map<Integer, Answer> answers = new HashMap<>();
+    for (int partition = 0; partition < TestServer.PARTITION_COUNT; partition++) {
+      Version position =
+          query.positions().getOrDefault(partition, new Version(1, siteQueries.size()));
+      Confirmation confirmation = siteConfirmer.apply(partition);
+      if (confirmation != null) {
+        answers.put(partition, new Answer(position, confirmation));
+      }
+    }
+    return stalled ? new CompletableFuture<>() : CompletableFuture.completedFuture(answers);
   }
 
   @Override

@@ -261,12 +261,14 @@ class ValkeyDifferentialTest {
   }
 
   @Test
-  void reportsArityAndKeyPositionsAsValkeyDoes() throws IOException {
+  void reportsArityFlagsAndKeyPositionsAsValkeyDoes() throws IOException {
     try (TestServer server = new TestServer();
         WireClient reference = new WireClient(valkey.port)) {
       List<Reply> commands = server.connectClient().callCommand("COMMAND").elements();
       assertThat(commands).hasSizeGreaterThan(100);
-      for (Reply actual : commands) {
+      List<Reply> commandsAndSubcommands = new ArrayList<>(commands);
+      commands.forEach(command -> commandsAndSubcommands.addAll(command.getElement(9).elements()));
+      for (Reply actual : commandsAndSubcommands) {
         String name = actual.getElement(0).text();
         assertThat(summarizeCommand(actual))
             .isEqualTo(
@@ -276,9 +278,7 @@ class ValkeyDifferentialTest {
   }
 
   private static List<Object> summarizeCommand(Reply command) {
-    List<String> flags = new ArrayList<>(command.getElement(2).getTexts());
-    flags.retainAll(List.of("write", "readonly", "movablekeys"));
-    return List.of(command.elements().size(), command.getTexts(), flags);
+    return List.of(command.elements().size(), command.getTexts(), command.getElement(2).getTexts());
   }
 
   /**

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Operation;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +31,23 @@ class WatchFailureTest {
   @AfterEach
   void closeServer() throws IOException {
     server.close();
+  }
+
+  /** A large write cannot predict the versions of its deletes, because others overtake it. */
+  @Test
+  void watchThatDeletesAnExpiredKeyComparesWithItsOwnPosition() throws IOException {
+    client.callCommand("SET a 1");
+    server.service.holding = true;
+    client.sendCommands("WATCH {a}expired");
+    Operation watch = server.service.takeSubmission().operation();
+    server.service.holding = false;
+    server.service.executeWithoutEffect(new MemoryService.Submission(5, true, false, watch));
+    server.connectClient().callCommand("DEL {a}expired");
+    watch.setPosition(new Version(1, 2));
+    watch.onSuccess();
+
+    assertThat(client.readReply()).hasToString("+OK");
+    assertThat(client.callCommands("MULTI", "INCR a", "EXEC")).endsWith("*[:2]");
   }
 
   @Test

@@ -169,10 +169,7 @@ class ClientIdiomsTest {
   }
 
   private void checkRedisPy(String address) throws Exception {
-    var python = ExternalProgram.findProgram("python3", deployment.getScratchDirectory());
-    String module =
-        python.runProgram("-c", "import importlib.util; print(importlib.util.find_spec('redis'))");
-    ExternalProgram.requireInstalled(!module.startsWith("None"), "python3 lacks redis-py");
+    var python = ExternalProgram.findRedisPy(deployment.getScratchDirectory());
     assertThat(python.runProgram("src/test/python/idioms_check.py", address))
         .isEqualTo("checked redis-py\n");
   }

@@ -27,6 +27,16 @@ record ExternalProgram(Path executable, Path scratchDirectory) {
     return findProgram("node", scratchDirectory);
   }
 
+  /** Finds {@code python3}, and requires redis-py. */
+  static ExternalProgram findRedisPy(Path scratchDirectory)
+      throws IOException, InterruptedException {
+    ExternalProgram python = findProgram("python3", scratchDirectory);
+    String module =
+        python.runProgram("-c", "import importlib.util; print(importlib.util.find_spec('redis'))");
+    requireInstalled(!module.startsWith("None"), "python3 lacks redis-py");
+    return python;
+  }
+
   /** Looks {@code name} up in $VALKEY_BIN and on $PATH; see {@link #requireInstalled}. */
   static ExternalProgram findProgram(String name, Path scratchDirectory) {
     Optional<Path> executable =

@@ -48,8 +48,8 @@ class SiteCreationTest {
   private void assertLoading(String site) throws IOException {
     SiteClient client = deployment.getClient(site);
     var address = client.getNodes().getFirst();
-    awaitCondition().until(() -> client.sendToNode(address, "PING").join().error().isEmpty());
-    for (String command : List.of("GET key", "DBSIZE", "SCAN 0")) {
+    awaitCondition().until(() -> client.sendToNode(address, "TIME").join().error().isEmpty());
+    for (String command : List.of("GET key", "PING", "DBSIZE", "SCAN 0")) {
       assertThat(client.sendToNode(address, command.split(" ")).join().error())
           .as(command)
           .startsWith("LOADING");
