@@ -104,8 +104,8 @@ groups:
         annotations:
           summary: "Writes on {{ $labels.node }} wait for flushes or compactions."
       - alert: HeadwaterCompactionDebt
-        expr: headwater_node_compaction_debt_bytes > headwater_node_store_bytes + 2^32
-        for: 30m
+        expr: headwater_node_compaction_pressure >= 1
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Compactions on {{ $labels.node }} do not keep up with its writes."

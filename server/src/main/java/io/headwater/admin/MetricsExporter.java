@@ -255,6 +255,11 @@ final class MetricsExporter {
         "Bytes that overdue compactions must rewrite",
         labels,
         (double) report.compactionDebtBytes());
+    samples.addGauge(
+        "node_compaction_pressure",
+        "Highest ratio of a replica's sorted runs to the number that throttles its writes",
+        labels,
+        report.compactionPressure());
     samples.addCounter(
         "node_write_stall_seconds",
         "Time that writers have waited for the store",

@@ -26,6 +26,12 @@ public interface Engine extends EngineView {
    */
   void writeBatch(List<Mutation> mutations);
 
+  /**
+   * Sleeps briefly while compactions are behind. The partition's thread calls this after each
+   * commit, with the {@code byteCount} that the commit adds to a later {@link #writeBatch}.
+   */
+  default void throttleCommit(long byteCount) {}
+
   Snapshot openSnapshot();
 
   /** Returns the description of a corrupt file that the engine holds, or null. Never blocks. */

@@ -469,7 +469,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     @Override
     public void commit(byte @Nullable [] nextHeader) {
+      long addedBytes;
       synchronized (EnginePartitionStore.this) {
+        long previousBytes = buffer.getCheckpointBytes();
         queueRange = getQueueRange();
         steps.forEach(Runnable::run);
         keyRows.commitUpdates(updates, () -> buffer.publishBatch(nextHeader, queueRange));
@@ -477,8 +479,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         tombstoneBytes += tombstoneBytesChange;
         deletedBytes.addAndGet(batchDeletedBytes);
         checkpointer.onBatchPublished();
+        addedBytes = Math.max(0, buffer.getCheckpointBytes() - previousBytes);
       }
       checkpointer.enforceBounds(updates.size());
+      engine.throttleCommit(addedBytes);
     }
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {

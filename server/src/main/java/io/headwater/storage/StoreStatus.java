@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param corruptFile whether a replica has a corrupt file and awaits its replacement
  * @param fileBytes the size of the data files, including those that only snapshots retain
  * @param compactionDebtBytes the estimated bytes that overdue compactions must rewrite
+ * @param compactionPressure the highest ratio of sorted runs to the number that throttles writes
  * @param writeStallSeconds the total time that writers have waited since the process started
  * @param maxReplicaCount the number of replicas for which the limit on open files suffices
  */
@@ -19,5 +20,6 @@ public record StoreStatus(
     boolean corruptFile,
     long fileBytes,
     long compactionDebtBytes,
+    double compactionPressure,
     double writeStallSeconds,
     int maxReplicaCount) {}

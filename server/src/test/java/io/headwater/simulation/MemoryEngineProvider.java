@@ -62,7 +62,7 @@ public final class MemoryEngineProvider implements EngineProvider {
 
   @Override
   public StoreStatus getStatus() {
-    return new StoreStatus(null, false, false, 0, 0, 0, maxReplicaCount);
+    return new StoreStatus(null, false, false, 0, 0, 0, 0, maxReplicaCount);
   }
 
   public void setMaxReplicaCount(int maxReplicaCount) {

@@ -153,6 +153,7 @@ public final class Procedures {
         store.corruptFile(),
         store.fileBytes(),
         store.compactionDebtBytes(),
+        store.compactionPressure(),
         store.writeStallSeconds(),
         metadata.getDocument().revision(),
         listLeaderlessPartitions(),

@@ -5,6 +5,7 @@ import io.headwater.storage.Engine.Snapshot;
 import io.headwater.storage.Family;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
@@ -44,6 +46,7 @@ final class RocksDatabase implements Snapshot {
   private static final int RECORD_READS_PER_FILL = 16;
 
   private final Path directory;
+  private final RocksOptions.Mode mode;
   private final boolean readOnly;
   private final RocksOptions.DatabaseOptions options;
   private final ParallelReader parallelReader;
@@ -63,6 +66,8 @@ final class RocksDatabase implements Snapshot {
   private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
   private final RocksSpaceReclaimer spaceReclaimer = new RocksSpaceReclaimer();
   private boolean closed;
+  private long backlogVersion = -1;
+  private CompactionBacklog backlog = CompactionBacklog.NONE;
   private volatile int maxOpenFiles;
   private volatile @Nullable String damage;
 
@@ -78,11 +83,12 @@ final class RocksDatabase implements Snapshot {
       RocksOptions.Mode mode,
       ParallelReader parallelReader) {
     this.directory = directory;
+    this.mode = mode;
     readOnly = mode == RocksOptions.Mode.READ_ONLY;
     this.parallelReader = parallelReader;
-    options = sharedOptions.createDatabaseOptions();
+    options = sharedOptions.createDatabaseOptions(mode);
     maxOpenFiles = options.options().maxOpenFiles();
-    List<ColumnFamilyDescriptor> families = sharedOptions.getDescriptors(mode);
+    List<ColumnFamilyDescriptor> families = options.families();
     try {
       database =
           readOnly
@@ -91,6 +97,19 @@ final class RocksDatabase implements Snapshot {
     } catch (RocksDBException exception) {
       closeOptions();
       throw RocksErrors.translateException(directory, exception);
+    }
+  }
+
+  /** Throws unless each family has the identifier that {@link RocksBatchEncoder} assumes. */
+  @SuppressWarnings("EnumOrdinal")
+  void checkFamilyIds() {
+    for (Family family : Family.values()) {
+      int familyId = getHandle(family).getID();
+      if (familyId != family.ordinal()) {
+        throw new DamagedDataException(
+            "database in %s: column family %s has id=%d; expected %d"
+                .formatted(directory, family, familyId, family.ordinal()));
+      }
     }
   }
 
@@ -119,6 +138,55 @@ final class RocksDatabase implements Snapshot {
 
   long getFileBytes() {
     return callDatabase(() -> options.fileManager().getTotalSize());
+  }
+
+  /** Reads no file. One thread calls this. */
+  CompactionBacklog measureBacklog() {
+    long version = getPropertySum("rocksdb.current-super-version-number");
+    if (version != backlogVersion) {
+      CompactionBacklog measured = CompactionBacklog.NONE;
+      for (Family family : Family.values()) {
+        measured = measured.combineWith(callDatabase(() -> measureBacklog(family)));
+      }
+      backlog = measured;
+      backlogVersion = version;
+    }
+    return backlog;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private CompactionBacklog measureBacklog(Family family) throws RocksDBException {
+    ColumnFamilyHandle handle = getHandle(family);
+    return CompactionBacklog.measureFamily(
+        family,
+        database.getColumnFamilyMetaData(handle),
+        options.families().get(family.ordinal()).getOptions().level0FileNumCompactionTrigger(),
+        database.getLongProperty(handle, "rocksdb.estimate-pending-compaction-bytes"));
+  }
+
+  /** Returns whether RocksDB compacts this database by itself. */
+  boolean isCompacting() {
+    return mode == RocksOptions.Mode.NORMAL;
+  }
+
+  /** Returns the leveled families whose files an earlier release has left in the last level. */
+  List<Family> findFamiliesWithDynamicLevels() {
+    String property = "rocksdb.num-files-at-level" + RocksOptions.LAST_LEVEL;
+    return Arrays.stream(Family.values())
+        .filter(family -> !RocksOptions.isUniversal(family))
+        .filter(family -> !callDatabase(() -> database.getProperty(getHandle(family), property)).equals("0"))
+        .toList();
+  }
+
+  /** Moves {@code family} to the first level that can hold it. Waits for all running jobs. */
+  void refitLevels(Family family) {
+    callDatabase(
+        () -> {
+          try (var refit = new CompactRangeOptions().setChangeLevel(true)) {
+            database.compactRange(getHandle(family), null, null, refit);
+          }
+          return true;
+        });
   }
 
   @Override

@@ -50,6 +50,7 @@ final class RocksEngine implements Engine {
   private final Object lifecycleLock = new Object();
 
   private final RocksRedoLog redoLog;
+  private final WriteThrottle throttle = new WriteThrottle();
   private final List<Runnable> flushCallbacks = new ArrayList<>();
 
   /** Replaced databases, until their last snapshot or cursor is closed. */
@@ -176,6 +177,22 @@ final class RocksEngine implements Engine {
       throw exception;
     }
     provider.limitDirtyBytes();
+  }
+
+  @Override
+  public void throttleCommit(long byteCount) {
+    long delayNanos = throttle.chargeBytes(byteCount);
+    if (delayNanos > 0) {
+      provider.stallWriter(delayNanos);
+    }
+  }
+
+  /** Adapts the throttle to the current backlog, and returns that. One thread calls this. */
+  CompactionBacklog updateThrottle() {
+    CompactionBacklog backlog = readDatabase(RocksDatabase::measureBacklog, CompactionBacklog.NONE);
+    // Without compactions, slower writes would not shorten the backlog.
+    throttle.setPressure(readDatabase(RocksDatabase::isCompacting, false) ? backlog.pressure() : 0);
+    return backlog;
   }
 
   @Override

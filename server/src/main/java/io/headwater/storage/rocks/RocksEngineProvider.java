@@ -6,6 +6,7 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.EngineProvider;
+import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.RowKeys;
@@ -48,10 +49,11 @@ public final class RocksEngineProvider implements EngineProvider {
    * The settings of a node's storage.
    *
    * @param memoryBytes the limit on all of storage's memory outside the Java heap; at least 32 MiB
+   * @param coreCount the number of cores that the node may use
    * @param replicaCount the expected number of partitions on this node
    * @param replicated whether other nodes have copies, so that a damaged partition may open empty
    */
-  public record Config(Path directory, long memoryBytes, int replicaCount, boolean replicated) {}
+  public record Config(Path directory, long memoryBytes, int coreCount, int replicaCount, boolean replicated) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngineProvider.class);
 
@@ -69,7 +71,7 @@ public final class RocksEngineProvider implements EngineProvider {
   private final ParallelReader parallelReader = new ParallelReader();
   private final Map<Integer, RocksEngine> engines = new ConcurrentHashMap<>();
   private final ScheduledExecutorService flushExecutor =
-      createExecutor("storage-flush-", RocksOptions.FLUSH_THREAD_COUNT);
+      createExecutor("storage-flush-", CompactionPools.FLUSH_THREAD_COUNT);
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
   private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 3);
@@ -92,8 +94,9 @@ public final class RocksEngineProvider implements EngineProvider {
           RocksFiles.createDirectory(config.directory);
           RocksFiles.loadLibrary(config.directory);
         });
+    new CompactionPools(config.coreCount).resizePools();
     options = new RocksOptions(budget, config.replicaCount, adjuster);
-    status = new StoreStatus(null, false, false, 0, 0, 0, options.getMaxReplicaCount());
+    status = new StoreStatus(null, false, false, 0, 0, 0, 0, options.getMaxReplicaCount());
     scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
     scheduleRepeatedly(MONITOR_INTERVAL, this::divideDescriptors);
     scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
@@ -143,13 +146,18 @@ public final class RocksEngineProvider implements EngineProvider {
     engines.values().forEach(RocksEngine::checkBackgroundWork);
     List<RuntimeException> failures =
         engines.values().stream().map(RocksEngine::getFailure).filter(Objects::nonNull).toList();
+    CompactionBacklog backlog =
+        engines.values().stream()
+            .map(RocksEngine::updateThrottle)
+            .reduce(CompactionBacklog.NONE, CompactionBacklog::combineWith);
     status =
         new StoreStatus(
             failures.isEmpty() ? null : failures.getFirst().getMessage(),
             failures.stream().anyMatch(RocksErrors::isDiskFull),
             engines.values().stream().anyMatch(engine -> engine.getDamage() != null),
             sumDatabases(RocksDatabase::getFileBytes),
-            getPropertySum("rocksdb.estimate-pending-compaction-bytes"),
+            backlog.debtBytes(),
+backlog.pressure(),
             stallNanos.sum() / 1e9,
             options.getMaxReplicaCount());
   }
@@ -202,8 +210,27 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   RocksDatabase openDatabase(Path directory, RocksOptions.Mode mode) {
+    RocksDatabase database = openCheckedDatabase(directory, mode);
+    List<Family> families =
+        database.isCompacting() ? database.findFamiliesWithDynamicLevels() : List.of();
+    if (families.isEmpty()) {
+      return database;
+    }
+    // No compaction would reach those files again, so their deleted rows would never be dropped.
+    database.close();
+    try (RocksDatabase idle = openCheckedDatabase(directory, RocksOptions.Mode.NO_COMPACTION)) {
+      families.forEach(idle::refitLevels);
+    } catch (UncheckedIOException | DamagedDataException exception) {
+      LOGGER.warn("Cannot refit the levels before the next start: {}", exception.getMessage());
+    }
+    return openCheckedDatabase(directory, mode);
+  }
+
+  private RocksDatabase openCheckedDatabase(Path directory, RocksOptions.Mode mode) {
     var database = new RocksDatabase(directory, options, mode, parallelReader);
     try {
+      new CompactionPools(config.coreCount).resizePools();
+      database.checkFamilyIds();
       RocksRedoLog.checkFormatVersion(
           database, directory.equals(config.directory) ? 1 : RowKeys.FORMAT_VERSION);
       return database;
@@ -244,10 +271,14 @@ public final class RocksEngineProvider implements EngineProvider {
       if (Thread.currentThread().isInterrupted()) {
         throw new IllegalStateException("the store was stopped while a write waited");
       }
-      LockSupport.parkNanos(delayNanos);
-      stallNanos.add(delayNanos);
+      stallWriter(delayNanos);
       delayNanos = Math.min(2 * delayNanos, MAX_RETRY_INTERVAL.toNanos());
     }
+  }
+
+  void stallWriter(long delayNanos) {
+    LockSupport.parkNanos(delayNanos);
+    stallNanos.add(delayNanos);
   }
 
   /** See {@link RocksEngine#compactImport}. */

@@ -5,9 +5,12 @@ import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -24,7 +27,6 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -58,8 +60,10 @@ final class RocksOptions implements AutoCloseable {
   /**
    * The options of one database. A shared file manager could deadlock when one database closes
    * during its recovery from a full disk and another then starts one.
+   *
+   * @param families one descriptor per {@link Family}, in its order
    */
-  record DatabaseOptions(DBOptions options, SstFileManager fileManager) implements AutoCloseable {
+  record DatabaseOptions(DBOptions options, SstFileManager fileManager, List<ColumnFamilyDescriptor> families) implements AutoCloseable {
     /**
      * Makes a large database delete files gradually, which costs it a thread. Discarding their
      * blocks at once delays the Raft log's syncs (journal/cpu-assignment.md).
@@ -74,11 +78,15 @@ final class RocksOptions implements AutoCloseable {
     public void close() {
       options.close();
       fileManager.close();
+      families.forEach(family -> family.getOptions().close());
     }
   }
 
-  /** A small flush mostly waits for its syncs. */
-  static final int FLUSH_THREAD_COUNT = 4;
+  /** Table files are also the format of replica transfers and backups. */
+  static final int TABLE_FORMAT_VERSION = 7;
+
+  /** The last level of the universal families, and of all families in earlier releases. */
+  static final int LAST_LEVEL = 6;
 
   private static final long GRADUAL_DELETION_MIN_BYTES = 32L << 20;
 
@@ -106,8 +114,10 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
-  /** Writes stop at this many times the preferred number of sorted runs. */
-  private static final int STOP_RUN_FACTOR = 3;
+  /** The size ratio at which a database is fully compacted varies by this share. */
+  private static final double SPACE_RATIO_VARIATION = 0.25;
+
+  private static final int UNLIMITED_RUN_COUNT = 1 << 20;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
@@ -119,10 +129,9 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache;
   private final RocksWriteRate writeRate = new RocksWriteRate();
   private final DBOptions databaseOptions;
-  private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+  private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
 
-  private final List<ColumnFamilyDescriptor> descriptorsWithoutCompaction = new ArrayList<>();
-
+  @SuppressWarnings("deprecation") // The limit on all jobs would also raise that on flushes.
   RocksOptions(MemoryBudget budget, int replicaCount, Adjuster adjuster) {
     this.budget = budget;
     this.replicaCount = replicaCount;
@@ -152,7 +161,7 @@ final class RocksOptions implements AutoCloseable {
             .setRateLimiter(addResource(writeRate.getLimiter()))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
-            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 4))
+            .setMaxBackgroundFlushes(1).setMaxBackgroundCompactions(CompactionPools.MAX_JOBS_PER_DATABASE)
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
@@ -162,41 +171,55 @@ final class RocksOptions implements AutoCloseable {
             .setMaxManifestFileSize(4 << 20)
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
-    Env.getDefault().incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH);
-    // Full compactions use this thread, so they delay no smaller merge and take space one by one.
-    Env.getDefault().incBackgroundThreadsIfNeeded(1, Priority.BOTTOM);
     adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
-      ColumnFamilyOptions options = createFamilyOptions(family, adjuster);
-      byte[] name =
-          family == Family.STATE
-              ? RocksDB.DEFAULT_COLUMN_FAMILY
-              : family.name().getBytes(StandardCharsets.US_ASCII);
-      descriptors.add(new ColumnFamilyDescriptor(name, options));
-      descriptorsWithoutCompaction.add(
-          new ColumnFamilyDescriptor(
-              name, addResource(new ColumnFamilyOptions(options)).setDisableAutoCompactions(true)));
+      familyOptions.put(family, createFamilyOptions(family, adjuster));
     }
   }
 
-  DatabaseOptions createDatabaseOptions() {
+  /** Returns whether {@code family} has universal compaction; the other ones are leveled. */
+  static boolean isUniversal(Family family) {
+    return family == Family.METADATA || family == Family.RECORDS;
+  }
+
+  /**
+   * Returns the number of sorted runs at which {@link WriteThrottle} starts. A long compaction
+   * holds the runs that triggered it while as many new ones collect, twice over for a long merge.
+   */
+  static int getThrottleRunCount(Family family) {
+    return family == Family.RECORDS ? 60 : 36;
+  }
+
+  DatabaseOptions createDatabaseOptions(Mode mode) {
     try {
       var fileManager =
           new SstFileManager(Env.getDefault(), null, 0, MAX_TRASH_RATIO, DELETION_CHUNK_BYTES);
       return new DatabaseOptions(
-          new DBOptions(databaseOptions).setSstFileManager(fileManager), fileManager);
+          new DBOptions(databaseOptions).setSstFileManager(fileManager),
+          fileManager,
+          Arrays.stream(Family.values()).map(family -> createDescriptor(family, mode)).toList());
     } catch (RocksDBException exception) {
       throw new IllegalStateException("RocksDB refused to create its file manager", exception);
     }
   }
 
-  RocksWriteRate getWriteRate() {
-    return writeRate;
+  private ColumnFamilyDescriptor createDescriptor(Family family, Mode mode) {
+    var options = new ColumnFamilyOptions(Objects.requireNonNull(familyOptions.get(family)));
+    if (isUniversal(family)) {
+      randomizeTriggers(family, options);
+    }
+    if (mode != Mode.NORMAL) {
+      options.setDisableAutoCompactions(true);
+    }
+    return new ColumnFamilyDescriptor(
+        family == Family.STATE
+            ? RocksDB.DEFAULT_COLUMN_FAMILY
+            : family.name().getBytes(StandardCharsets.US_ASCII),
+        options);
   }
 
-  /** Returns one descriptor per {@link Family}, in its order. */
-  List<ColumnFamilyDescriptor> getDescriptors(Mode mode) {
-    return mode == Mode.NORMAL ? descriptors : descriptorsWithoutCompaction;
+  RocksWriteRate getWriteRate() {
+    return writeRate;
   }
 
   @Override
@@ -227,6 +250,7 @@ final class RocksOptions implements AutoCloseable {
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
+            .setFormatVersion(TABLE_FORMAT_VERSION)
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -245,28 +269,33 @@ final class RocksOptions implements AutoCloseable {
             .setMaxBytesForLevelBase(
                 Math.clamp(8 * memtableBytes / replicaCount, MIN_BASE_LEVEL_BYTES, 256L << 20))
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
-    if (family == Family.METADATA || family == Family.RECORDS) {
+    if (isUniversal(family)) {
       table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
       table.setPartitionFilters(true);
       // A record row is read only if its metadata says that it exists.
       options.setOptimizeFiltersForHits(family == Family.RECORDS);
+    } else {
+      // These families never reach their last level, so they never wait in the bottom pool.
+      options.setLevelCompactionDynamicLevelBytes(false).setNumLevels(LAST_LEVEL + 2);
     }
     if (family == Family.METADATA) {
-      useUniversalCompaction(options, 12, 20, 100);
+      useUniversalCompaction(options, 12, 20);
     }
     if (family == Family.RECORDS) {
       // Only a cache miss of an existing key probes these runs, so more may wait for one merge.
-      useUniversalCompaction(options, 20, 50, 40);
+      useUniversalCompaction(options, 20, 50);
       // The last level has most of the bytes.
       options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
       options.setBottommostCompressionOptions(
           addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
     }
     adjuster.adjustFamily(family, options, table);
-    // RocksDB charges each retry of a delayed write again, so writes either proceed or stop.
+    // WriteThrottle replaces RocksDB's delays and stops; a limit of 0 bytes is no limit.
     return options
-        .setLevel0SlowdownWritesTrigger(options.level0StopWritesTrigger())
-        .setSoftPendingCompactionBytesLimit(options.hardPendingCompactionBytesLimit())
+        .setLevel0SlowdownWritesTrigger(UNLIMITED_RUN_COUNT)
+        .setLevel0StopWritesTrigger(UNLIMITED_RUN_COUNT)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0)
         .setTableFormatConfig(table);
   }
 
@@ -276,10 +305,9 @@ final class RocksOptions implements AutoCloseable {
    * @param preferredRunCount the number of sorted runs that starts a merge, if {@link
    *     #maxOpenFiles} allows that many
    * @param sizeRatioPercent by how much a run may exceed the sum of the newer ones in a merge
-   * @param spacePercent the size of all newer runs, relative to the oldest, at which all are merged
    */
   private void useUniversalCompaction(
-      ColumnFamilyOptions options, int preferredRunCount, int sizeRatioPercent, int spacePercent) {
+      ColumnFamilyOptions options, int preferredRunCount, int sizeRatioPercent) {
     // A lookup probes the runs in order. If the runs of both universal families exceeded the table
     // cache, it would reopen each file (journal/storage-unit.md).
     int runCount =
@@ -288,14 +316,33 @@ final class RocksOptions implements AutoCloseable {
             : Math.min(preferredRunCount, (maxOpenFiles - RESERVED_OPEN_FILES) / 2);
     options
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        // Replicas get the same writes, and with equal triggers would all compact at the same time.
-        .setLevel0FileNumCompactionTrigger(runCount + ThreadLocalRandom.current().nextInt(-1, 2))
-        .setLevel0StopWritesTrigger(STOP_RUN_FACTOR * preferredRunCount)
+        .setLevel0FileNumCompactionTrigger(runCount)
         .setCompactionOptionsUniversal(
             addResource(new CompactionOptionsUniversal())
                 .setMinMergeWidth(Math.max(2, runCount / 3))
-                .setSizeRatio(sizeRatioPercent)
-                .setMaxSizeAmplificationPercent(spacePercent));
+                .setSizeRatio(sizeRatioPercent));
+  }
+
+  /**
+   * Replicas get the same writes and partitions have equal sizes, so with equal triggers all of them
+   * would compact at the same time.
+   */
+  private static void randomizeTriggers(Family family, ColumnFamilyOptions options) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    // The size of all newer runs, relative to the oldest, at which all are merged.
+    int spacePercent = family == Family.RECORDS ? 40 : 100;
+    double factor = 1 + random.nextDouble(-SPACE_RATIO_VARIATION, SPACE_RATIO_VARIATION);
+    CompactionOptionsUniversal shared = options.compactionOptionsUniversal();
+    try (var universal = new CompactionOptionsUniversal()) {
+      options
+          .setLevel0FileNumCompactionTrigger(
+              options.level0FileNumCompactionTrigger() + random.nextInt(-1, 2))
+          .setCompactionOptionsUniversal(
+              universal
+                  .setMinMergeWidth(shared.minMergeWidth())
+                  .setSizeRatio(shared.sizeRatio())
+                  .setMaxSizeAmplificationPercent((int) (spacePercent * factor)));
+    }
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

@@ -46,7 +46,7 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
   public ScaleModelStore(Path directory) {
     engines =
         new RocksEngineProvider(
-            new RocksEngineProvider.Config(directory, STORAGE_MEMORY_BYTES, 1, false), this);
+            new RocksEngineProvider.Config(directory, STORAGE_MEMORY_BYTES, 16, 1, false), this);
     nodeStore = new EngineNodeStore(engines, engines.getRecordCacheBytes(), WRITE_BUFFER_BYTES);
   }
 

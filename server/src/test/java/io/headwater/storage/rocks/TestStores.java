@@ -94,7 +94,7 @@ public final class TestStores {
   }
 
   static RocksEngineProvider.Config createConfig(Path directory, boolean replicated) {
-    return new RocksEngineProvider.Config(directory, MemoryBudget.MIN_BYTES, 3, replicated);
+    return new RocksEngineProvider.Config(directory, MemoryBudget.MIN_BYTES, 4, 3, replicated);
   }
 
   /** Opens engines that refuse damage. */
