@@ -101,6 +101,9 @@ final class CopySession {
     if (exporter != null) {
       exporter.close();
     }
+    if (importer != null) {
+      importer.cancelImport();
+    }
   }
 
   /** Returns null if the command must relay the chunks. */

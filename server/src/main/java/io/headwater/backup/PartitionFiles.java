@@ -2,12 +2,12 @@ package io.headwater.backup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.rocks.RocksFileExporter.FileEntry;
 import io.headwater.storage.rocks.RocksFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,16 +112,17 @@ public record PartitionFiles(Path directory, long backupId) {
 
   /** Durably makes this list that of {@code target}, which has the same directory. */
   public void moveList(PartitionFiles target) throws IOException {
-    RocksFiles.renameDurably(getListPath(), target.getListPath());
+    DurableFiles.renameFile(getListPath(), target.getListPath());
   }
 
   /** Replaces the list atomically and durably. The keys are the names in the database. */
   void writeList(SortedMap<String, StoredFile> files) throws IOException {
     var content = new StringBuilder();
     files.forEach((name, stored) -> content.append(name + " " + stored.formatName() + "\n"));
-    Path partialFile = directory.resolve(createPartialName());
-    RocksFiles.syncPath(Files.writeString(partialFile, content, StandardOpenOption.CREATE_NEW));
-    RocksFiles.renameDurably(partialFile, getListPath());
+    DurableFiles.replaceFile(
+        getListPath(),
+        directory.resolve(createPartialName()),
+        content.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /**

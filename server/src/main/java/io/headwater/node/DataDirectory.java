@@ -3,12 +3,12 @@ package io.headwater.node;
 import io.headwater.cluster.model.Json;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -116,7 +116,7 @@ final class DataDirectory implements AutoCloseable {
   /** An existing directory keeps the permissions that the operator gave it. */
   private static Path createPrivateDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
+      DurableFiles.createDirectories(directory);
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
     return directory;
@@ -194,19 +194,12 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void writeIdentity(Path file, Identity identity) throws IOException {
-    Path temporary = Files.write(path.resolve("identity.tmp"), Json.encodeValue(identity));
-    syncPath(temporary);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    for (Path directory = path; directory != null; directory = directory.getParent()) {
+    DurableFiles.replaceFile(file, path.resolve("identity.tmp"), Json.encodeValue(identity));
+    for (Path directory = path.getParent(); directory != null; directory = directory.getParent()) {
       if (Files.isWritable(directory) && Files.isReadable(directory)) {
-        syncPath(directory); // Any ancestor may have just been created.
+        // The operator or an installer may have just created any ancestor.
+        DurableFiles.syncDirectory(directory);
       }
-    }
-  }
-
-  static void syncPath(Path target) throws IOException {
-    try (FileChannel channel = FileChannel.open(target, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 

@@ -5,6 +5,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.NodeConfig;
 import io.headwater.replication.state.ServedIncarnations;
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,8 +112,7 @@ final class FileSiteMarker implements SiteMarker {
 
   private void writeFile() {
     try {
-      DataDirectory.syncPath(Files.write(file, new byte[0]));
-      DataDirectory.syncPath(directory);
+      DurableFiles.replaceFile(file, directory.resolve(file.getFileName() + ".tmp"), new byte[0]);
     } catch (IOException e) {
       LOGGER.error(
           "cannot create {}, so after the loss of its data this node could create a second site; set node.id, or set {} to a writable directory: {}",

@@ -1,8 +1,7 @@
 package io.headwater.node;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import io.headwater.binary.MalformedDataException;
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,9 +57,7 @@ final class MarkerFile {
     writeScheduled.set(false);
     Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
-      DataDirectory.syncPath(Files.write(temporaryFile, encoder.get()));
-      Files.move(temporaryFile, file, ATOMIC_MOVE);
-      DataDirectory.syncPath(directory);
+      DurableFiles.replaceFile(file, temporaryFile, encoder.get());
     } catch (IOException e) {
       if (!failureLogged) {
         failureLogged = true;

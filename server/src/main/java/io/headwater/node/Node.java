@@ -221,7 +221,7 @@ public final class Node implements AutoCloseable {
         new RocksEngineProvider.Config(
             directory,
             config.computeStorageBytes(),
-config.node().cores(),
+            config.node().cores(),
             Math.ceilDiv(
                 cluster.partitionCount() * cluster.replicationFactor(), cluster.nodes().size()),
             cluster.replicationFactor() > 1),

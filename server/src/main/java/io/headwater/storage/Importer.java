@@ -14,4 +14,7 @@ public interface Importer {
    * @throws DamagedDataException if a chunk is missing
    */
   void finishImport();
+
+  /** Releases the descriptor of an unfinished import. Its complete files remain for a later one. */
+  default void cancelImport() {}
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.runtime.LibcFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -40,21 +42,11 @@ public final class FileDisk implements Disk {
   /** Creates {@code directory} and its missing parents durably. */
   public FileDisk(Path directory) {
     this.directory = directory.toAbsolutePath();
-    createDirectory(this.directory);
-  }
-
-  private static void createDirectory(Path path) {
-    Path parent = path.getParent();
-    if (parent == null || Files.isDirectory(path)) {
-      return;
-    }
-    createDirectory(parent);
     try {
-      Files.createDirectories(path);
+      DurableFiles.createDirectories(this.directory);
     } catch (IOException exception) {
-      throw new UncheckedIOException("cannot create directory " + path, exception);
+      throw new UncheckedIOException("cannot create directory " + this.directory, exception);
     }
-    syncDirectory(parent);
   }
 
   @Override
@@ -105,14 +97,13 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncDirectory() {
-    syncDirectory(directory);
-  }
-
-  private static void syncDirectory(Path path) {
-    try (FileChannel channel = openChannel(path, READ).channel()) {
-      channel.force(true);
+    try {
+      DurableFiles.syncDirectory(directory);
+    } catch (FileSystemException exception) {
+      // Only opening the directory throws this, and that may be repeated.
+      throw translateFailure("open", directory, exception);
     } catch (IOException exception) {
-      throw new UncheckedIOException("fsync of directory " + path + " failed", exception);
+      throw new UncheckedIOException("fsync of directory " + directory + " failed", exception);
     }
   }
 

@@ -8,10 +8,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.headwater.backup.CheckedFile;
 import io.headwater.backup.CopyRequest;
 import io.headwater.backup.PartitionFiles;
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.rocks.RocksFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -75,7 +77,7 @@ public final class BackupDirectory implements AutoCloseable {
   /** Locks {@code path}. For {@link Access#ADD} it may also be new or empty. */
   public static BackupDirectory openDirectory(Path path, Access access) throws IOException {
     if (access == Access.ADD && !Files.exists(path)) {
-      RocksFiles.createDirectory(path);
+      DurableFiles.createDirectories(path);
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     }
     if (!Files.isDirectory(path)) {
@@ -148,7 +150,7 @@ public final class BackupDirectory implements AutoCloseable {
       }
     }
     for (int number : numbers) {
-      RocksFiles.renameDurably(getManifestDirectory(number), deletePartialManifest());
+      DurableFiles.renameFile(getManifestDirectory(number), deletePartialManifest());
     }
     deletePartialManifest();
     if (!neededFilesKnown) {
@@ -181,9 +183,9 @@ public final class BackupDirectory implements AutoCloseable {
     int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
     Path partial = Files.createDirectories(deletePartialManifest());
     manifest.writeManifest(partial);
-    RocksFiles.syncPath(path.resolve(PartitionFiles.PARENT_NAME));
-    RocksFiles.syncPath(path);
-    RocksFiles.renameDurably(partial, getManifestDirectory(number));
+    DurableFiles.syncDirectory(path.resolve(PartitionFiles.PARENT_NAME));
+    DurableFiles.syncDirectory(path);
+    DurableFiles.renameFile(partial, getManifestDirectory(number));
     return number;
   }
 
@@ -271,9 +273,10 @@ public final class BackupDirectory implements AutoCloseable {
   }
 
   private void writeIdentity() throws IOException {
-    Path partial = Files.writeString(path.resolve(PARTIAL_NAME), UUID.randomUUID() + "\n");
-    RocksFiles.syncPath(partial);
-    RocksFiles.renameDurably(partial, identityFile);
+    DurableFiles.replaceFile(
+        identityFile,
+        path.resolve(PARTIAL_NAME),
+        (UUID.randomUUID() + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   private void acquireLock(Access access) throws IOException {

@@ -6,9 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.backup.CheckedFile;
 import io.headwater.cluster.model.Json;
 import io.headwater.replication.backup.BackupDescriptor;
-import io.headwater.storage.rocks.RocksFiles;
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -97,10 +96,9 @@ public record Manifest(
   /** Writes both files durably. */
   void writeManifest(Path directory) throws IOException {
     byte[] content = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
-    RocksFiles.syncPath(Files.write(directory.resolve(FILE_NAME), content));
-    RocksFiles.syncPath(
-        Files.write(directory.resolve(CHECKSUM_FILE_NAME), createChecksumLine(content)));
-    RocksFiles.syncPath(directory);
+    DurableFiles.createFile(directory.resolve(FILE_NAME), content);
+    DurableFiles.createFile(directory.resolve(CHECKSUM_FILE_NAME), createChecksumLine(content));
+    DurableFiles.syncDirectory(directory);
   }
 
   private static byte[] createChecksumLine(byte[] content) {

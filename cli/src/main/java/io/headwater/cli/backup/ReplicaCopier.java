@@ -110,6 +110,8 @@ public final class ReplicaCopier {
     } catch (DamagedDataException e) {
       throw new RetryableException(
           "a chunk from node %s was lost or damaged: %s".formatted(node.name(), e.getMessage()));
+    } finally {
+      importer.cancelImport();
     }
   }
 

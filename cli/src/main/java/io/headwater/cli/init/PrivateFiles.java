@@ -3,17 +3,17 @@ package io.headwater.cli.init;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.cli.init.CertificateAuthority.CertifiedKey;
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 
 /** Writes files and directories that only their owner can access, and lists the changed files. */
 final class PrivateFiles {
@@ -30,21 +30,15 @@ final class PrivateFiles {
     if (Files.exists(file) && Files.readString(file).equals(content)) {
       return;
     }
-    Path directory =
-        Files.createDirectories(
-            file.toAbsolutePath().getParent(),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path temporary =
-        Files.createTempFile(
-            directory,
-            ".init-",
-            ".tmp",
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    DurableFiles.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    DurableFiles.replaceFile(
+        file,
+        directory.resolve(".init-%s.tmp".formatted(UUID.randomUUID())),
+        content.getBytes(UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     changedFiles.add(file);
   }
 

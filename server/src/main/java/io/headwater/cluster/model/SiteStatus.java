@@ -143,8 +143,7 @@ public record SiteStatus(
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
    * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
    * @param writeFailure why the node cannot apply writes, or null
-   * @param corruptFile this and the next four are those of {@link
-   *     io.headwater.storage.StoreStatus}
+   * @param corruptFile this and the next four are those of {@link io.headwater.storage.StoreStatus}
    * @param outages the node's replicas that know no leader
    */
   public record NodeReport(

@@ -174,7 +174,9 @@ final class RocksDatabase implements Snapshot {
     String property = "rocksdb.num-files-at-level" + RocksOptions.LAST_LEVEL;
     return Arrays.stream(Family.values())
         .filter(family -> !RocksOptions.isUniversal(family))
-        .filter(family -> !callDatabase(() -> database.getProperty(getHandle(family), property)).equals("0"))
+        .filter(
+            family ->
+                !callDatabase(() -> database.getProperty(getHandle(family), property)).equals("0"))
         .toList();
   }
 

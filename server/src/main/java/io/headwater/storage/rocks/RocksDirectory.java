@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,7 @@ final class RocksDirectory {
 
   /** Returns the path of a generation that does not exist yet. */
   Path prepareGeneration() {
-    RocksFiles.runOnDirectory(path, () -> RocksFiles.createDirectory(path));
+    RocksFiles.runOnDirectory(path, () -> DurableFiles.createDirectories(path));
     return path.resolve(Integer.toString(updateHighestGenerationNumber() + 1));
   }
 
@@ -74,7 +75,7 @@ final class RocksDirectory {
         () -> {
           RocksFiles.deleteDirectory(copy);
           writer.writeDatabase(copy);
-          RocksFiles.renameDurably(copy, target);
+          DurableFiles.renameFile(copy, target);
         });
     return target;
   }
@@ -105,7 +106,7 @@ final class RocksDirectory {
     generations.subList(0, generations.size() - 1).forEach(this::deleteGeneration);
     deleteSubdirectory(DAMAGED_NAME);
     Path target = path.resolve(DAMAGED_NAME);
-    RocksFiles.runOnDirectory(path, () -> RocksFiles.renameDurably(generations.getLast(), target));
+    RocksFiles.runOnDirectory(path, () -> DurableFiles.renameFile(generations.getLast(), target));
     return target;
   }
 
@@ -132,7 +133,7 @@ final class RocksDirectory {
         path,
         () -> {
           RocksFiles.deleteDirectory(target);
-          RocksFiles.createDirectory(target);
+          DurableFiles.createDirectories(target);
           RocksFiles.linkFiles(
               generation,
               target,

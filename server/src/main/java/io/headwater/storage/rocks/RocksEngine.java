@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.EmptyView;
@@ -311,6 +312,14 @@ final class RocksEngine implements Engine {
     }
   }
 
+  /** Closes the file of an unfinished import after its queued chunks, without waiting for them. */
+  private void cancelImport() {
+    if (importer != null) {
+      provider.getImportExecutor().execute(importer::cancelImport);
+      importer = null;
+    }
+  }
+
   /** Imported files include the sender's overwritten rows, whose space later imports may need. */
   void compactImport() {
     if (uncompactedImport) {
@@ -398,6 +407,7 @@ final class RocksEngine implements Engine {
   void close() {
     restoreArea.cancelImport();
     synchronized (lifecycleLock) {
+      cancelImport();
       runFlush();
       synchronized (this) {
         closed = true;
@@ -459,7 +469,7 @@ final class RocksEngine implements Engine {
   /** With {@code retainCopy}, the files remain until an import has proved another copy intact. */
   private boolean tryClear(boolean retainCopy) {
     synchronized (lifecycleLock) {
-      importer = null;
+      cancelImport();
       try {
         stopBackgroundWork();
         RocksDatabase current = database;
@@ -567,7 +577,7 @@ final class RocksEngine implements Engine {
     try {
       opened = provider.openDatabase(generation, mode);
       // RocksDB does not sync the parent of a directory that it creates.
-      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
+      RocksFiles.runOnDirectory(generation, () -> DurableFiles.syncDirectory(directory.getPath()));
       if (replay) {
         replayBatches(opened);
       }

@@ -1,6 +1,7 @@
 package io.headwater.storage.rocks;
 
 import io.headwater.record.Slots;
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.CheckpointScheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
@@ -53,7 +54,8 @@ public final class RocksEngineProvider implements EngineProvider {
    * @param replicaCount the expected number of partitions on this node
    * @param replicated whether other nodes have copies, so that a damaged partition may open empty
    */
-  public record Config(Path directory, long memoryBytes, int coreCount, int replicaCount, boolean replicated) {}
+  public record Config(
+      Path directory, long memoryBytes, int coreCount, int replicaCount, boolean replicated) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngineProvider.class);
 
@@ -91,7 +93,7 @@ public final class RocksEngineProvider implements EngineProvider {
     RocksFiles.runOnDirectory(
         config.directory,
         () -> {
-          RocksFiles.createDirectory(config.directory);
+          DurableFiles.createDirectories(config.directory);
           RocksFiles.loadLibrary(config.directory);
         });
     new CompactionPools(config.coreCount).resizePools();
@@ -157,7 +159,7 @@ public final class RocksEngineProvider implements EngineProvider {
             engines.values().stream().anyMatch(engine -> engine.getDamage() != null),
             sumDatabases(RocksDatabase::getFileBytes),
             backlog.debtBytes(),
-backlog.pressure(),
+            backlog.pressure(),
             stallNanos.sum() / 1e9,
             options.getMaxReplicaCount());
   }

@@ -18,11 +18,12 @@ import org.rocksdb.Status;
 final class RocksErrors {
   /** Bad sectors, and the checksum errors of Btrfs and ZFS, are read errors (env/io_posix.cc). */
   private static final Pattern READ_ERROR =
-      Pattern.compile("While (pread|prefetching|reading file sequentially)");
+      Pattern.compile(
+          "while (pread|prefetching|reading file sequentially)", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern OPEN_ERROR =
       Pattern.compile(
-          "While (?:open a file for random read|opening a file for sequentially reading|stat a file).*/(\\d+\\.sst|MANIFEST-\\d+|CURRENT|IDENTITY)");
+          "(?i:while (?:open a file for random read|opening a file for sequentially reading|f?stat |fseek to skip)).*/(\\d+\\.sst|MANIFEST-\\d+|CURRENT|IDENTITY)");
 
   private static final String NO_SPACE_MESSAGE = "a flush or a compaction ran out of disk space";
 

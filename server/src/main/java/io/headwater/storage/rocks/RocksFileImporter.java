@@ -1,11 +1,11 @@
 package io.headwater.storage.rocks;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.RowChecksums;
 import io.headwater.storage.rocks.RocksFileExporter.FileEntry;
@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the chunks of one {@link RocksFileExporter} as files. A file gets its final name only once
@@ -29,6 +30,8 @@ public abstract class RocksFileImporter {
   private final Path partialFile;
   private final Queue<FileEntry> remainingFiles = new ArrayDeque<>();
   private List<FileEntry> files = List.of();
+  private @Nullable FileChannel output;
+  private boolean canceled;
   private long chunkCount;
   private long fileOffset;
 
@@ -44,6 +47,16 @@ public abstract class RocksFileImporter {
     RocksFiles.runOnDirectory(
         directory, chunkCount == 0 ? () -> readFileList(content) : () -> writeFilePart(content));
     chunkCount++;
+  }
+
+  /** Closes the incomplete file, if any. Later chunks fail. */
+  public final synchronized void cancelImport() {
+    canceled = true;
+    try {
+      closePartialFile();
+    } catch (IOException exception) {
+      // No import reuses an incomplete file.
+    }
   }
 
   /** Runs before the first file of {@code listedFiles} is written. */
@@ -80,23 +93,43 @@ public abstract class RocksFileImporter {
     }
     var part = ByteBuffer.wrap(content.getBuffer(), content.getOffset(), content.getRemaining());
     observeFilePart(part.duplicate());
-    try (FileChannel output = FileChannel.open(partialFile, CREATE, APPEND, NOFOLLOW_LINKS)) {
-      if (output.size() != fileOffset) {
-        throw new IOException(
-            "%s has %d bytes; expected %d".formatted(partialFile, output.size(), fileOffset));
-      }
+    try {
+      FileChannel channel = openPartialFile();
       while (part.hasRemaining()) {
-        output.write(part);
+        channel.write(part);
       }
       if (endOffset == file.byteCount() || endOffset / SYNC_BYTES > fileOffset / SYNC_BYTES) {
-        output.force(true);
+        channel.force(true);
       }
+    } catch (IOException exception) {
+      cancelImport();
+      throw exception;
     }
     fileOffset = endOffset;
     if (endOffset == file.byteCount()) {
-      RocksFiles.renameDurably(partialFile, directory.resolve(finishFile(file)));
+      closePartialFile();
+      DurableFiles.renameFile(partialFile, directory.resolve(finishFile(file)));
       remainingFiles.remove();
       fileOffset = 0;
+    }
+  }
+
+  /** One descriptor writes and syncs the whole file, for the reason in {@link DurableFiles}. */
+  private FileChannel openPartialFile() throws IOException {
+    if (canceled) {
+      throw new IOException("the import into %s has failed or was canceled".formatted(directory));
+    }
+    if (output == null) {
+      output = FileChannel.open(partialFile, CREATE_NEW, WRITE);
+    }
+    return output;
+  }
+
+  private void closePartialFile() throws IOException {
+    FileChannel channel = output;
+    output = null;
+    if (channel != null) {
+      channel.close();
     }
   }
 }

@@ -1,17 +1,15 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
@@ -102,7 +100,7 @@ public final class RocksFiles {
   /** Makes {@link #containsDatabase} false, durably. An open database remains readable. */
   static void markObsolete(Path directory) throws IOException {
     if (Files.exists(directory.resolve(CURRENT_FILE))) {
-      renameDurably(directory.resolve(CURRENT_FILE), directory.resolve(OBSOLETE_FILE));
+      DurableFiles.renameFile(directory.resolve(CURRENT_FILE), directory.resolve(OBSOLETE_FILE));
     }
   }
 
@@ -112,11 +110,11 @@ public final class RocksFiles {
    */
   static void linkDatabase(Path source, Path target) throws IOException {
     Files.createDirectory(target);
-    syncPath(Files.copy(source.resolve(CURRENT_FILE), target.resolve(CURRENT_FILE)));
+    DurableFiles.copyFile(source.resolve(CURRENT_FILE), target.resolve(CURRENT_FILE));
     // Each listing includes every file that the previously copied ones name.
     for (String name : listNames(source)) {
       if (isManifestFile(name) && !name.equals(CURRENT_FILE)) {
-        syncPath(Files.copy(source.resolve(name), target.resolve(name)));
+        DurableFiles.copyFile(source.resolve(name), target.resolve(name));
       }
     }
     linkFiles(source, target, RocksFiles::isDataFile);
@@ -133,17 +131,7 @@ public final class RocksFiles {
         // The deletion of this obsolete file was already scheduled.
       }
     }
-    syncPath(target);
-  }
-
-  public static void createDirectory(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    syncParent(directory);
-  }
-
-  public static void renameDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncParent(target);
+    DurableFiles.syncDirectory(target);
   }
 
   /** Deletes {@code directory}, which has no subdirectories, if it exists. */
@@ -156,15 +144,9 @@ public final class RocksFiles {
   static void deleteFiles(Path directory, List<String> sortedNames) throws IOException {
     for (String name : sortedNames) {
       if (name.equals(OBSOLETE_FILE)) {
-        syncPath(directory);
+        DurableFiles.syncDirectory(directory);
       }
       Files.deleteIfExists(directory.resolve(name));
-    }
-  }
-
-  public static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 
@@ -191,9 +173,5 @@ public final class RocksFiles {
       }
     }
     RocksDB.loadLibrary();
-  }
-
-  private static void syncParent(Path path) throws IOException {
-    syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
   }
 }

@@ -1,6 +1,7 @@
 package io.headwater.storage.rocks;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.rocks.RocksFileExporter.FileEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,12 +33,12 @@ final class RocksImporter extends RocksFileImporter {
     for (FileEntry file : files) {
       Files.createLink(target.resolve(file.name()), directory.resolve(getStoredName(file)));
     }
-    RocksFiles.syncPath(target);
+    DurableFiles.syncDirectory(target);
   }
 
   @Override
   protected void prepareDirectory(List<FileEntry> listedFiles) throws IOException {
-    RocksFiles.createDirectory(directory);
+    DurableFiles.createDirectories(directory);
     List<String> obsoleteNames = RocksFiles.listNames(directory);
     listedFiles.stream()
         .filter(FileEntry::omitted)

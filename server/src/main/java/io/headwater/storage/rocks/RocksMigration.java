@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
@@ -147,11 +148,11 @@ final class RocksMigration {
   }
 
   private void quarantineFiles(Path quarantine) throws IOException {
-    RocksFiles.createDirectory(quarantine);
+    DurableFiles.createDirectories(quarantine);
     for (String name : listDatabaseFiles()) {
       Files.move(directory.resolve(name), quarantine.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     }
-    RocksFiles.syncPath(directory);
+    DurableFiles.syncDirectory(directory);
   }
 
   private List<String> listDatabaseFiles() {

@@ -63,14 +63,21 @@ final class RocksOptions implements AutoCloseable {
    *
    * @param families one descriptor per {@link Family}, in its order
    */
-  record DatabaseOptions(DBOptions options, SstFileManager fileManager, List<ColumnFamilyDescriptor> families) implements AutoCloseable {
+  record DatabaseOptions(
+      DBOptions options,
+      SstFileManager fileManager,
+      List<ColumnFamilyDescriptor> families,
+      RocksWriteRate writeRate)
+      implements AutoCloseable {
     /**
      * Makes a large database delete files gradually, which costs it a thread. Discarding their
-     * blocks at once delays the Raft log's syncs (journal/cpu-assignment.md).
+     * blocks at once delays the Raft log's syncs (journal/cpu-assignment.md). Compactions free
+     * about as much as they write, so the rate stays above that of {@link RocksWriteRate}.
      */
     void updateDeletionRate() {
       if (fileManager.getTotalSize() > GRADUAL_DELETION_MIN_BYTES) {
-        fileManager.setDeleteRateBytesPerSecond(DELETED_BYTES_PER_SECOND);
+        fileManager.setDeleteRateBytesPerSecond(
+            Math.max(DELETED_BYTES_PER_SECOND, 2 * writeRate.getLimiter().getBytesPerSecond()));
       }
     }
 
@@ -102,8 +109,11 @@ final class RocksOptions implements AutoCloseable {
   private static final long DELETED_BYTES_PER_SECOND = 128L << 20;
   private static final long DELETION_CHUNK_BYTES = 4 << 20;
 
-  /** While deleted files exceed this share of the live ones, further files are removed at once. */
-  private static final double MAX_TRASH_RATIO = 1;
+  /**
+   * While deleted files exceed this share of all files, themselves included, further files are
+   * removed at once. It leaves room for the input of one full compaction.
+   */
+  private static final double MAX_TRASH_RATIO = 0.6;
 
   private static final long MIN_ARENA_BLOCK_BYTES = 8 << 10;
   private static final long MIN_BASE_LEVEL_BYTES = 4L << 20;
@@ -161,7 +171,8 @@ final class RocksOptions implements AutoCloseable {
             .setRateLimiter(addResource(writeRate.getLimiter()))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
-            .setMaxBackgroundFlushes(1).setMaxBackgroundCompactions(CompactionPools.MAX_JOBS_PER_DATABASE)
+            .setMaxBackgroundFlushes(1)
+            .setMaxBackgroundCompactions(CompactionPools.MAX_JOBS_PER_DATABASE)
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
@@ -197,7 +208,8 @@ final class RocksOptions implements AutoCloseable {
       return new DatabaseOptions(
           new DBOptions(databaseOptions).setSstFileManager(fileManager),
           fileManager,
-          Arrays.stream(Family.values()).map(family -> createDescriptor(family, mode)).toList());
+          Arrays.stream(Family.values()).map(family -> createDescriptor(family, mode)).toList(),
+          writeRate);
     } catch (RocksDBException exception) {
       throw new IllegalStateException("RocksDB refused to create its file manager", exception);
     }
@@ -324,8 +336,8 @@ final class RocksOptions implements AutoCloseable {
   }
 
   /**
-   * Replicas get the same writes and partitions have equal sizes, so with equal triggers all of them
-   * would compact at the same time.
+   * Replicas get the same writes and partitions have equal sizes, so with equal triggers all of
+   * them would compact at the same time.
    */
   private static void randomizeTriggers(Family family, ColumnFamilyOptions options) {
     ThreadLocalRandom random = ThreadLocalRandom.current();

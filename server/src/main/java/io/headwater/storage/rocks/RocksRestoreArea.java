@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Importer;
 import io.headwater.storage.Mutation;
@@ -39,8 +40,9 @@ final class RocksRestoreArea implements RestoreArea {
 
   @Override
   public synchronized Importer openImporter(long copyId, Consumer<EngineView> verifier) {
+    cancelImport();
     Path path = directory.getPath();
-    RocksFiles.runOnDirectory(path, () -> RocksFiles.createDirectory(path));
+    RocksFiles.runOnDirectory(path, () -> DurableFiles.createDirectories(path));
     listSubdirectories().stream()
         .filter(subdirectory -> !subdirectory.endsWith(IMPORT_NAME))
         .forEach(directory::deleteGeneration);
@@ -81,6 +83,9 @@ final class RocksRestoreArea implements RestoreArea {
 
   /** Waits for the importer's running call, and makes its later calls fail. */
   synchronized void cancelImport() {
+    if (currentImporter != null) {
+      currentImporter.cancelImport();
+    }
     currentImporter = null;
   }
 
@@ -131,8 +136,13 @@ final class RocksRestoreArea implements RestoreArea {
                 provider.openDatabase(unverified, RocksOptions.Mode.READ_ONLY)) {
               verifier.accept(copy);
             }
-            RocksFiles.renameDurably(unverified, copyDirectory);
+            DurableFiles.renameFile(unverified, copyDirectory);
           });
+    }
+
+    @Override
+    public void cancelImport() {
+      files.cancelImport();
     }
 
     private void runIfCurrent(RocksFiles.Operation operation) {

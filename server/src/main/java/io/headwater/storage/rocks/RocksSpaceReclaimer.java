@@ -6,15 +6,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * Frees the space of deleted keys in one database. Universal compaction waits for a number of
  * flushes, which may never come after a mass deletion.
  */
 final class RocksSpaceReclaimer implements AutoCloseable {
+  private record EntryCounts(long entryCount, long deletionCount) {}
+
   private static final long NO_REQUEST = -1;
   private static final long MIN_DELETION_COUNT = 100;
 
@@ -73,14 +78,13 @@ final class RocksSpaceReclaimer implements AutoCloseable {
     if (version.equals(checkedVersions.put(family, version))) {
       return;
     }
-    long deletionCount =
-        sumTableProperty(database, handle, "num_deletions")
-            - retainedDeletionCounts.getOrDefault(family, 0L);
+    EntryCounts counts = countEntries(database.getColumnFamilyMetaData(handle));
+    long deletionCount = counts.deletionCount - retainedDeletionCounts.getOrDefault(family, 0L);
     if (deletionCount >= MIN_DELETION_COUNT
-        && MAX_ENTRIES_PER_DELETION * deletionCount
-            > sumTableProperty(database, handle, "num_entries")) {
+        && MAX_ENTRIES_PER_DELETION * deletionCount > counts.entryCount) {
       database.compactRange(handle, null, null, options);
-      retainedDeletionCounts.put(family, sumTableProperty(database, handle, "num_deletions"));
+      retainedDeletionCounts.put(
+          family, countEntries(database.getColumnFamilyMetaData(handle)).deletionCount);
     }
   }
 
@@ -100,11 +104,24 @@ final class RocksSpaceReclaimer implements AutoCloseable {
     }
   }
 
-  private static long sumTableProperty(RocksDB database, ColumnFamilyHandle handle, String name)
-      throws RocksDBException {
-    return Long.parseLong(
-        database
-            .getMapProperty(handle, "rocksdb.aggregated-table-properties")
-            .getOrDefault(name, "0"));
+  /**
+   * Reads no file, unlike RocksDB's table properties, which do so under the database's mutex. With
+   * few descriptors, RocksDB knows the counts of only its 20 newest files at first; the others are
+   * assumed to have no deletions, and entries of the size that the known ones have.
+   */
+  private static EntryCounts countEntries(ColumnFamilyMetaData family) {
+    long entryCount = 0;
+    long deletionCount = 0;
+    long knownBytes = 0;
+    for (LevelMetaData level : family.levels()) {
+      for (SstFileMetaData file : level.files()) {
+        entryCount += file.numEntries();
+        deletionCount += file.numDeletions();
+        knownBytes += file.numEntries() > 0 ? file.size() : 0;
+      }
+    }
+    double unknownShare = (double) (family.size() - knownBytes) / Math.max(1, knownBytes);
+    return new EntryCounts(
+        entryCount + (long) (unknownShare * (entryCount - deletionCount)), deletionCount);
   }
 }

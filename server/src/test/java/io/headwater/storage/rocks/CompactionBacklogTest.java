@@ -50,9 +50,7 @@ class CompactionBacklogTest {
   private static final class FullCompaction implements AutoCloseable {
     private final RateLimiter limiter = new RateLimiter(1000);
     private final Options options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setCompactionStyle(CompactionStyle.UNIVERSAL);
+        new Options().setCreateIfMissing(true).setCompactionStyle(CompactionStyle.UNIVERSAL);
     private final RocksDB database;
     private final CompletableFuture<Void> completion;
 
@@ -117,7 +115,10 @@ class CompactionBacklogTest {
       int runCount = 2 * RocksOptions.getThrottleRunCount(Family.RECORDS);
       for (int index = 0; index < runCount; index++) {
         TestStores.writeRecord(
-            store, TestStores.createKey(index), index + 1, TestStores.createRecord(index, payloadBytes));
+            store,
+            TestStores.createKey(index),
+            index + 1,
+            TestStores.createRecord(index, payloadBytes));
         TestStores.waitForFlush(store);
         if (index == 0) {
           RocksDatabase database = TestStores.getDatabase(engines, 0);
@@ -180,7 +181,8 @@ class CompactionBacklogTest {
         Path database = TestStores.getDatabase(engines, groupId).getDirectory();
         String text = Files.readString(TestStores.listFiles(database, "OPTIONS").getFirst());
         settings.add(
-            text.replaceAll("(?s).*CFOptions \"RECORDS\".*?max_size_amplification_percent=(\\d+).*", "$1"));
+            text.replaceAll(
+                "(?s).*CFOptions \"RECORDS\".*?max_size_amplification_percent=(\\d+).*", "$1"));
       }
       assertThat(settings)
           .hasSizeGreaterThan(1)
@@ -238,7 +240,10 @@ class CompactionBacklogTest {
     try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
       flushRows(engines.openEngine(0), 0);
       assertThat(
-              TestStores.getDatabase(engines, 0).getNativeDatabase().getPropertiesOfAllTables().values())
+              TestStores.getDatabase(engines, 0)
+                  .getNativeDatabase()
+                  .getPropertiesOfAllTables()
+                  .values())
           .singleElement()
           .satisfies(table -> assertThat(table.getFormatVersion()).isEqualTo(7));
     }

@@ -3,6 +3,7 @@ package io.headwater.storage.rocks;
 import static io.headwater.storage.rocks.TestStores.createKey;
 import static io.headwater.storage.rocks.TestStores.waitForFlush;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.storage.EngineNodeStore;
@@ -10,10 +11,14 @@ import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
 
 class CompactionTest {
   private static final int KEY_COUNT = 1000;
@@ -70,6 +75,46 @@ class CompactionTest {
           .until(
               () -> engines.getPropertySum("rocksdb.live-sst-files-size") < largePayloadBytes / 2);
       assertThat(store.getKeyCount()).isEqualTo(999);
+    }
+  }
+
+  @Test
+  void searchForDeletionsReadsNoFile(@TempDir Path directory) throws Exception {
+    var fewDescriptors =
+        new RocksOptions.Adjuster() {
+          @Override
+          public void adjustDatabase(DBOptions options) {
+            options.setMaxOpenFiles(20);
+          }
+
+          @Override
+          public void adjustFamily(
+              Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
+            options.setDisableAutoCompactions(true);
+          }
+        };
+    var engines =
+        new RocksEngineProvider(TestStores.createConfig(directory, false), fewDescriptors);
+    try (NodeStore nodeStore = new EngineNodeStore(engines);
+        var reclaimer = new RocksSpaceReclaimer()) {
+      PartitionStore store = nodeStore.openPartition(0);
+      for (int index = 0; index < 30; index++) {
+        TestStores.writeRecord(store, createKey(index), index + 1, TestStores.createRecord(0, 500));
+        waitForFlush(store);
+      }
+      RocksDatabase database = TestStores.getDatabase(engines, 0);
+      // Most files are closed, so a read of their properties would fail.
+      for (Path file : TestStores.listFiles(directory, ".sst")) {
+        Files.delete(file);
+      }
+
+      assertThatNoException()
+          .isThrownBy(
+              () ->
+                  reclaimer.compactIfSparse(
+                      database.getNativeDatabase(),
+                      Family.RECORDS,
+                      database.getHandle(Family.RECORDS)));
     }
   }
 

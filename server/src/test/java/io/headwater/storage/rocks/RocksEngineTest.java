@@ -170,6 +170,11 @@ class RocksEngineTest {
   @ParameterizedTest
   @CsvSource({
     "000008.sst, While open a file for random read",
+    "000008.sst, while stat a file for size",
+    "MANIFEST-000005, while stat a file for size",
+    "000008.sst, while fstat a file for size with fd 9",
+    "000008.sst, While fstat with fd 9",
+    "MANIFEST-000005, While fseek to skip 8 bytes",
     "CURRENT, While opening a file for sequentially reading"
   })
   void deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot(String fileName, String context)

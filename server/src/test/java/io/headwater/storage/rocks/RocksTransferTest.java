@@ -4,6 +4,7 @@ import static io.headwater.storage.rocks.TestStores.createKey;
 import static io.headwater.storage.rocks.TestStores.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
@@ -12,7 +13,10 @@ import io.headwater.storage.Importer;
 import io.headwater.storage.PartitionStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,51 @@ class RocksTransferTest extends StorePairFixture {
     restartStores();
     verifyTarget();
     assertThat(target.getState(createKey(-1))).isNull();
+  }
+
+  @Test
+  void oneDescriptorWritesAndSyncsEachImportedFile() {
+    List<byte[]> chunks = beginTransfer();
+    importChunks(chunks.subList(0, findChunkInsideAFile(chunks) + 1));
+    assertThat(countOpenPartialFiles()).isOne();
+
+    target.beginImport();
+
+    await().until(() -> countOpenPartialFiles() == 0);
+  }
+
+  @Test
+  void canceledRestoreClosesItsFileAndRefusesLaterChunks() {
+    Importer importer = target.openRestoreImporter(7);
+    List<byte[]> chunks = TestStores.readChunks(source.openExport().join(), new byte[0]);
+    int chunkCount = findChunkInsideAFile(chunks) + 1;
+    chunks.subList(0, chunkCount).forEach(importer::writeChunk);
+    assertThat(countOpenPartialFiles()).isOne();
+
+    importer.cancelImport();
+
+    assertThat(countOpenPartialFiles()).isZero();
+    assertThatThrownBy(() -> importer.writeChunk(chunks.get(chunkCount)))
+        .hasMessageContaining("was canceled");
+  }
+
+  /** The first chunk of the largest size is a full part of a larger file. */
+  private static int findChunkInsideAFile(List<byte[]> chunks) {
+    return chunks.indexOf(Collections.max(chunks, Comparator.comparingInt(chunk -> chunk.length)));
+  }
+
+  private long countOpenPartialFiles() {
+    return RocksFiles.listNames(Path.of("/proc/self/fd")).stream()
+        .filter(
+            name -> {
+              try {
+                Path file = Files.readSymbolicLink(Path.of("/proc/self/fd", name));
+                return file.startsWith(targetDirectory) && file.toString().contains("/partial");
+              } catch (IOException exception) {
+                return false; // The descriptor was closed meanwhile.
+              }
+            })
+        .count();
   }
 
   @Test
