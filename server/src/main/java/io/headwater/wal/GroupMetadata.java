@@ -50,6 +50,11 @@ final class GroupMetadata {
     return lastIndex;
   }
 
+  /** Returns whether this log was lost, and no leader has sent an entry or a snapshot since. */
+  boolean isEmptyAndDamaged() {
+    return lastIndex == 0 && integrity == Integrity.DAMAGED;
+  }
+
   /** Returns the term at {@code index}, or -1 if that is below the base or after the last entry. */
   long getTermAt(long index) {
     return index < getBaseIndex() || index > lastIndex ? -1 : runTerms.getLong(findRun(index));

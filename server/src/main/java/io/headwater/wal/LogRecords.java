@@ -4,8 +4,8 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import java.util.Collection;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Encodes and replays the bodies of frames. Each starts with a type byte:
@@ -60,8 +60,17 @@ final class LogRecords {
     return writer.toByteArray();
   }
 
-  /** Applies the record in {@code body}, whose frame is at {@code location}, to {@code groups}. */
-  static void replayRecord(ByteReader body, long location, SortedMap<Integer, EntryIndex> groups) {
+  /**
+   * Applies the record in {@code body}, whose frame is at {@code location}, to {@code groups}.
+   *
+   * @param suspendedGroups the logs that a checkpoint has emptied or omitted, which a later one may
+   *     list again; see {@link SuspendedSegments}
+   */
+  static void replayRecord(
+      ByteReader body,
+      long location,
+      SortedMap<Integer, EntryIndex> groups,
+      Map<Integer, EntryIndex> suspendedGroups) {
     int frameSize = SegmentFormat.FRAME_HEADER_BYTES + body.getRemaining();
     int type = body.readByte();
     switch (type) {
@@ -76,17 +85,27 @@ final class LogRecords {
       }
       case METADATA -> readGroup(body, groups).restoreMetadata(GroupMetadata.readFrom(body));
       case REMOVAL -> groups.remove(body.readVarintAsInt());
-      case CHECKPOINT -> {
-        var previousGroups = new TreeMap<>(groups);
-        groups.clear();
-        for (int remaining = body.readVarintAsInt(); remaining > 0; remaining--) {
-          int groupId = body.readVarintAsInt();
-          EntryIndex group = previousGroups.computeIfAbsent(groupId, _ -> new EntryIndex());
-          group.restoreMetadata(GroupMetadata.readFrom(body));
-          groups.put(groupId, group);
-        }
-      }
+      case CHECKPOINT -> replayCheckpoint(body, groups, suspendedGroups);
       default -> throw new MalformedDataException("log record has unknown type=" + type);
+    }
+  }
+
+  private static void replayCheckpoint(
+      ByteReader body,
+      SortedMap<Integer, EntryIndex> groups,
+      Map<Integer, EntryIndex> suspendedGroups) {
+    groups.values().removeIf(group -> group.getMetadata().getLastIndex() == 0);
+    suspendedGroups.putAll(groups);
+    groups.clear();
+    for (int remaining = body.readVarintAsInt(); remaining > 0; remaining--) {
+      int groupId = body.readVarintAsInt();
+      GroupMetadata metadata = GroupMetadata.readFrom(body);
+      EntryIndex group = metadata.getLastIndex() == 0 ? null : suspendedGroups.remove(groupId);
+      if (group == null || group.getMetadata().incarnation != metadata.incarnation) {
+        group = new EntryIndex();
+      }
+      group.restoreMetadata(metadata);
+      groups.put(groupId, group);
     }
   }
 

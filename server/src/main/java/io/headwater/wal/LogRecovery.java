@@ -2,6 +2,8 @@ package io.headwater.wal;
 
 import io.headwater.binary.ByteReader;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ final class LogRecovery {
 
   final SortedMap<Integer, EntryIndex> groups = new TreeMap<>();
   final TreeMap<Integer, Long> segmentSizes = new TreeMap<>();
+  private final Map<Integer, EntryIndex> suspendedGroups = new TreeMap<>();
   private HighWaterMark.@Nullable Mark mark;
   private boolean markReached;
   private boolean tailDamaged;
@@ -33,18 +36,23 @@ final class LogRecovery {
     this.mark = mark;
   }
 
-  static LogRecovery recoverLog(Disk disk, HighWaterMark.@Nullable Mark mark) {
+  /**
+   * @param segments in ascending order
+   * @param former the recovery of the {@link SuspendedSegments} that {@code segments} replaced
+   */
+  static LogRecovery recoverLog(
+      Disk disk,
+      List<Integer> segments,
+      HighWaterMark.@Nullable Mark mark,
+      @Nullable LogRecovery former) {
     var recovery = new LogRecovery(mark);
-    // After a process crash, what is read here may so far be only in the page cache.
-    disk.syncDirectory();
-    int[] segments =
-        disk.listFiles().stream()
-            .mapToInt(SegmentFormat::parseFileName)
-            .filter(n -> n > 0)
-            .toArray();
+    if (former != null) {
+      recovery.segmentSizes.putAll(former.segmentSizes);
+      recovery.suspendedGroups.putAll(former.groups);
+    }
     for (int segment : segments) {
       try (Disk.File file = disk.openFile(SegmentFormat.toFileName(segment))) {
-        boolean last = segment == segments[segments.length - 1];
+        boolean last = segment == segments.getLast();
 
         byte[] data = new byte[Math.toIntExact(file.getSize())];
         file.read(0, data);
@@ -55,8 +63,32 @@ final class LogRecovery {
         }
       }
     }
+    if (former != null) {
+      former.groups.forEach(recovery::restoreGroup);
+    }
     recovery.judgeIntegrity();
     return recovery;
+  }
+
+  /** A group that has received nothing since its log was suspended continues with that log. */
+  private void restoreGroup(int groupId, EntryIndex suspended) {
+    EntryIndex current = groups.get(groupId);
+    GroupMetadata metadata = suspended.getMetadata();
+    if (current == null) {
+      // The group was not opened yet, or it was removed and this log is outdated.
+      if (metadata.integrity == Integrity.CURRENT) {
+        metadata.integrity = Integrity.UNPROVEN;
+      }
+      groups.put(groupId, suspended);
+    } else if (current.getMetadata().isEmptyAndDamaged()) {
+      GroupMetadata later = current.getMetadata();
+      if (later.term > metadata.term
+          || (later.term == metadata.term && metadata.votedFor == GroupLog.NO_VOTE)) {
+        metadata.term = later.term;
+        metadata.votedFor = later.votedFor;
+      }
+      groups.put(groupId, suspended);
+    }
   }
 
   /**
@@ -92,7 +124,7 @@ final class LogRecovery {
       syncedOffset = SegmentFormat.readSyncedOffset(data, offset);
       offset = body.getOffset() + body.getRemaining();
       endOffset = offset;
-      LogRecords.replayRecord(body, location, groups);
+      LogRecords.replayRecord(body, location, groups, suspendedGroups);
     }
     if (mark != null
         && mark.runId() == header.runId()

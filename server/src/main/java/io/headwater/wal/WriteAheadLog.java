@@ -47,9 +47,10 @@ public final class WriteAheadLog {
   public WriteAheadLog(LogConfig config, LogEnvironment environment, long runId) {
     this.config = config;
     this.environment = environment;
-    LogRecovery recovery =
-        LogRecovery.recoverLog(environment.disk(), environment.highWaterMark().loadMark());
-    integrityOfAbsentGroups = recovery.getIntegrityOfAbsentGroups();
+    SuspendedSegments suspension =
+        SuspendedSegments.recoverLog(environment.disk(), environment.highWaterMark().loadMark());
+    LogRecovery recovery = suspension.getRecovery();
+    integrityOfAbsentGroups = suspension.getIntegrityOfAbsentGroups();
     closedSegments = recovery.segmentSizes;
     archive = new LogArchive(this, config, environment);
     recovery.groups.forEach((id, index) -> groups.put(id, new GroupLog(this, id, index)));
@@ -61,9 +62,10 @@ public final class WriteAheadLog {
             runId,
             location -> environment.consensusScheduler().execute(() -> onSynced(location)));
     compactor = new LogCompactor(this, config);
-    int segment = closedSegments.isEmpty() ? 1 : closedSegments.lastKey() + 1;
+    int segment = suspension.getNextSegment();
     durableLocation = SegmentFormat.toLocation(segment, 0);
     startSegment(segment);
+    suspension.startMonitoring(this);
   }
 
   /** Returns the log of {@code groupId}. A new one is never {@link Integrity#CURRENT}. */

@@ -10,7 +10,7 @@ public final class StoredLogs {
   public static boolean hasMajorityLoss(SimulatedDisk disk) {
     SimulatedDisk copy = disk.copy();
     copy.setFull(false);
-    return LogRecovery.recoverLog(copy, null).groups.values().stream()
+    return SuspendedSegments.recoverLog(copy, null).getRecovery().groups.values().stream()
         .anyMatch(group -> group.getMetadata().majorityLost);
   }
 }

@@ -1,7 +1,6 @@
 package io.headwater.wal;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -14,7 +13,6 @@ import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
-import io.headwater.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -286,21 +284,104 @@ class WriteAheadLogTest {
     appendEntries(group, 50);
     failAccess(operation, SegmentFormat.toFileName(segment), true);
 
-    assertThrows(DiskAccessException.class, this::restartProcess);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      restartProcess();
+      waitUntilDurable();
+      assertEquals(Integrity.DAMAGED, group.getIntegrity());
+      assertEquals(0, group.getLastIndex());
+    }
 
     disk.setAccessHook((_, _) -> {});
+    for (int startCount = 0; startCount < 3; startCount++) {
+      restartProcess();
+      waitUntilDurable();
+      simulator.runFor(TIMEOUT);
+      assertFalse(disk.listFiles().contains("suspended"));
+      assertEquals(Integrity.CURRENT, group.getIntegrity());
+      assertEquals(3, group.getTerm());
+      assertEquals(2, group.getVotedFor());
+      assertPayloads(group, 1, 50);
+    }
+  }
+
+  @Test
+  void deletesAnUnreadableLogOnceEveryGroupHasRecovered() {
+    suspendLog();
+    GroupLog other = log.openGroup(1);
+    appendEntries(group, 5);
+    group.saveState(4, 1, Integrity.CURRENT);
+    simulator.runFor(Duration.ofMinutes(1));
+    assertTrue(disk.listFiles().contains(SegmentFormat.toFileName(2)));
+
+    other.saveState(4, 1, Integrity.CURRENT);
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertFalse(disk.listFiles().contains(SegmentFormat.toFileName(2)));
+    assertFalse(disk.listFiles().contains("suspended"));
     restartProcess();
     assertEquals(Integrity.CURRENT, group.getIntegrity());
+    assertEquals(5, group.getLastIndex());
+  }
+
+  @Test
+  void restoresOnlyTheGroupsThatNoLeaderHasRefilledAndKeepsTheirLaterVotes() {
+    GroupLog refilled = log.openGroup(1);
+    refilled.saveState(3, 2, Integrity.CURRENT);
+    appendEntries(refilled, 9);
+    suspendLog();
+    group.saveState(5, 1, Integrity.DAMAGED);
+    appendEntries(log.openGroup(1), 4);
+    disk.setAccessHook((_, _) -> {});
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      restartProcess();
+      simulator.runFor(TIMEOUT);
+      assertEquals(Integrity.CURRENT, group.getIntegrity());
+      assertEquals(5, group.getTerm());
+      assertEquals(1, group.getVotedFor());
+      assertPayloads(group, 1, 50);
+      assertEquals(Integrity.DAMAGED, log.openGroup(1).getIntegrity());
+      assertEquals(4, log.openGroup(1).getLastIndex());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredLogIsUnprovenAfterAReboot(boolean rebootPrecedesError) {
+    appendEntries(group, 50);
+    failAccess("read", SegmentFormat.toFileName(2), true);
+    if (rebootPrecedesError) {
+      reboot();
+    } else {
+      restartProcess();
+    }
+    waitUntilDurable();
+    disk.setAccessHook((_, _) -> {});
+
+    if (rebootPrecedesError) {
+      restartProcess();
+    } else {
+      reboot();
+    }
+
+    assertEquals(Integrity.UNPROVEN, group.getIntegrity());
     assertPayloads(group, 1, 50);
   }
 
   @Test
-  void startsDespiteAnUnreadableSegment() {
+  void lackOfDescriptorsFailsTheStartAndSuspendsNothing() {
+    failAccess("open", SegmentFormat.toFileName(1), false);
+
+    assertThrows(DiskAccessException.class, this::restartProcess);
+
+    assertFalse(disk.listFiles().contains("suspended"));
+  }
+
+  private void suspendLog() {
     appendEntries(group, 50);
     failAccess("read", SegmentFormat.toFileName(2), true);
-
-    ExpectedFailure.assertStillFails(
-        172, "cannot read", () -> assertDoesNotThrow(() -> restartProcess()));
+    restartProcess();
+    waitUntilDurable();
   }
 
   @ParameterizedTest

@@ -1,0 +1,144 @@
+package io.headwater.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.wal.DiskAccessException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that start while a segment returns EIO. {@link HistoryChecker} finds lost entries. */
+class UnreadableLogTest {
+  private static final Duration LONG_WAIT = Duration.ofSeconds(30);
+
+  @Test
+  void leadersRefillTheNodeWhichThenCountsTowardAQuorum() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 2);
+    site.commitEntries(0, 50);
+    SimulatedNode node = site.getNode(2);
+    node.kill();
+    String fileName = makeSegmentUnreadable(node, 0);
+
+    node.start();
+
+    site.waitUntilConverged();
+    site.simulator.runFor(LONG_WAIT);
+    assertThat(node.data.disk().listFiles()).doesNotContain(fileName);
+    site.getNode(0).kill();
+    site.commitEntries(0, 1);
+    site.commitEntries(1, 1);
+  }
+
+  @Test
+  void formsNoMajorityWithALaggingReplica() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.getNode(2).kill();
+    site.commitEntries(0, 50);
+    site.getNode(0).process.pause();
+    site.getNode(1).kill();
+    makeSegmentUnreadable(site.getNode(1), 0);
+
+    List.of(site.getNode(1), site.getNode(2)).forEach(SimulatedNode::start);
+
+    site.simulator.runFor(LONG_WAIT);
+    assertThat(site.findLeader(0)).isNull();
+    site.getNode(0).process.resume();
+    site.commitEntries(0, 1);
+    site.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void transientErrorOnEveryNodeLosesNothing(int nodeCount) {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, nodeCount, 1);
+    site.commitEntries(0, 50);
+    site.nodes.forEach(SimulatedNode::kill);
+    List<String> failures = new ArrayList<>();
+    for (SimulatedNode node : site.nodes) {
+      makeSegmentUnreadable(node, 0);
+      startSupervised(site, node, failures);
+    }
+    site.simulator.runFor(LONG_WAIT);
+    assertThat(site.findLeader(0)).isNull();
+    assertThat(failures).isEmpty();
+
+    site.nodes.forEach(node -> node.data.disk().setAccessHook((_, _) -> {}));
+
+    site.simulator.runFor(LONG_WAIT);
+    assertThat(failures).hasSize(nodeCount).allMatch(text -> text.contains("readable again"));
+    site.commitEntries(0, 1);
+    site.waitUntilConverged();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 100);
+  }
+
+  /** Any set of nodes has a transient error, with crashes before and after it ends. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void transientErrorsAndCrashesLoseNothing(long seed) {
+    var site = SimulatedSite.startSite(seed, SimulatedSite.TINY_CONFIG, 3, 2);
+    var random = site.simulator.getRandom();
+    for (int round = 0; round < 3; round++) {
+      site.commitEntries(0, 1 + random.nextInt(100));
+      site.commitEntries(1, 1 + random.nextInt(100));
+      site.nodes.forEach(SimulatedNode::kill);
+      for (SimulatedNode node : site.nodes) {
+        if (random.nextBoolean()) {
+          makeSegmentUnreadable(node, random.nextInt(100));
+        }
+        startSupervised(site, node, new ArrayList<>());
+      }
+      for (int step = 0; step < 6; step++) {
+        site.simulator.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 15))));
+        SimulatedNode node = site.getNode(random.nextInt(3));
+        if (random.nextBoolean()) {
+          node.data.disk().setAccessHook((_, _) -> {});
+        }
+        if (node.isRunning()) {
+          node.kill();
+          startSupervised(site, node, new ArrayList<>());
+        }
+      }
+      site.nodes.forEach(node -> node.data.disk().setAccessHook((_, _) -> {}));
+      site.simulator.runFor(LONG_WAIT);
+      site.waitUntilConverged();
+    }
+  }
+
+  /** Restarts {@code node} after each fatal error, whose message is added to {@code failures}. */
+  private static void startSupervised(
+      SimulatedSite site, SimulatedNode node, List<String> failures) {
+    node.start();
+    node.process.setFatalErrorHandler(
+        failure -> {
+          assertThat(failure).hasMessageContaining("readable again");
+          failures.add(failure.getMessage());
+          site.simulator.schedule(
+              Duration.ofSeconds(2), () -> startSupervised(site, node, failures));
+        });
+  }
+
+  /** Returns the name of the file, which is the segment at {@code index} modulo their count. */
+  private static String makeSegmentUnreadable(SimulatedNode node, int index) {
+    List<String> names =
+        node.data.disk().listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+    String fileName = names.get(index % names.size());
+    node.data
+        .disk()
+        .setAccessHook(
+            (operation, name) -> {
+              if (operation.equals("read") && name.equals(fileName)) {
+                throw new DiskAccessException("cannot read " + name, new IOException(), true);
+              }
+            });
+    return fileName;
+  }
+}
