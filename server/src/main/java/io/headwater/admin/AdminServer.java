@@ -7,7 +7,7 @@ import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
-import io.netty.bootstrap.ServerBootstrap;
+import io.headwater.transport.NettyListeners;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,7 +15,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -89,13 +88,11 @@ public final class AdminServer implements AutoCloseable {
         new BrowserGuard(
             security == null ? "http" : "https", List.of(advertised.host(), address.host()));
     ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoop)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(
+        NettyListeners.createBootstrap(
                 new NettyConnectionLimiter(
                     DescriptorBudget.readProcessLimit().getAdminConnectionCount(), () -> {}))
+            .group(eventLoop)
+            .channel(NioServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -10,14 +10,13 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
+import io.headwater.transport.NettyListeners;
 import io.headwater.transport.PeerNetwork;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -40,8 +39,6 @@ import org.slf4j.LoggerFactory;
 /** The listener of the client port. */
 public final class RespServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RespServer.class);
-  private static final int ACCEPT_BACKLOG = 4096;
-  private static final int MAX_CONSECUTIVE_ACCEPTS = 512;
 
   /** Excess connections that get an error reply at one time. Further ones are only closed. */
   private static final int MAX_REFUSAL_COUNT = 256;
@@ -121,23 +118,16 @@ public final class RespServer implements AutoCloseable {
           descriptors.limit());
     }
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            // Netty's default accepts 16 per iteration, which takes long on a saturated event loop.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_CONSECUTIVE_ACCEPTS))
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .handler(
+        NettyListeners.createBootstrap(
                 new NettyConnectionLimiter(
                     maxConnectionCount + refusalCount,
                     () -> state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1)))
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override

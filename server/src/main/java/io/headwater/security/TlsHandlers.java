@@ -11,6 +11,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +31,36 @@ final class TlsHandlers {
   /** A closed connection must not keep sending its backlog to a stalled receiver. */
   private static final int CLOSE_TIMEOUT_MILLIS = 100;
 
+  private static final int IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
   private static final byte HANDSHAKE_RECORD_TYPE = 22;
 
   private final AtomicLong failureCount = new AtomicLong();
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
 
+  /**
+   * Computes the signatures and key exchanges of handshakes. On an event loop, those of clients
+   * that reconnect together would delay all requests and, on a small node, Raft's heartbeats.
+   */
+  private final Executor handshakeExecutor;
+
+  /** Starts up to {@code threadCount} threads, which exit when they are idle. */
+  TlsHandlers(String threadNamePrefix, int threadCount) {
+    var pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    handshakeExecutor = pool;
+  }
+
   /** Appends the handlers. Later handlers see a TLS failure as an {@link SSLException}. */
   void addHandlers(Channel channel, SslContext context) {
-    SslHandler handler = context.newHandler(channel.alloc());
+    SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
     channel.pipeline().addLast(handler, new FailureReporter());
   }

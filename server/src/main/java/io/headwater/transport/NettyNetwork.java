@@ -4,13 +4,15 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
@@ -23,11 +25,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,12 @@ import org.jspecify.annotations.Nullable;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  /**
+   * The time for which an event loop runs tasks between two reads of its sockets. Netty's default
+   * of 1 s exceeds the timeout after which followers replace their leader.
+   */
+  private static final int MAX_TASK_MILLIS_PER_ITERATION = 10;
 
   private final boolean usesEpoll;
   private final @Nullable NodeSecurity security;
@@ -84,11 +95,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void listen(String address, Scheduler scheduler, Function<Connection, Listener> acceptor) {
     NettyScheduler owner = requireEventLoop(scheduler);
     ChannelFuture binding =
-        new ServerBootstrap()
+        NettyListeners.createBootstrap(limiter)
             .group(acceptScheduler.eventLoop, owner.eventLoop)
             .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(limiter)
             .childHandler(
                 createInitializer(
                     channel -> {
@@ -174,9 +183,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private NettyScheduler createEventLoopScheduler(String threadName) {
     var eventLoop =
-        new SingleThreadIoEventLoop(
+        createEventLoop(
             null,
-            new DefaultThreadFactory(threadName, /* daemon= */ true),
+            new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, /* daemon= */ true)),
             usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     var scheduler = new NettyScheduler(eventLoop, fatalErrorHandler);
     schedulers.add(scheduler);
@@ -188,7 +197,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory factory, Object... arguments) {
+        return createEventLoop(this, executor, factory);
+      }
+    };
+  }
+
+  private static IoEventLoop createEventLoop(
+      @Nullable IoEventLoopGroup group, Executor executor, IoHandlerFactory factory) {
+    return new SingleThreadIoEventLoop(
+        group,
+        executor,
+        factory,
+        /* maxPendingTasks= */ Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        MAX_TASK_MILLIS_PER_ITERATION);
   }
 
   /** Returns the event loop behind a result of {@link #createScheduler}. */

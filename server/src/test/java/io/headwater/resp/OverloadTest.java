@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,13 +208,38 @@ class OverloadTest {
   }
 
   @Test
-  void acceptsHundredsOfConnectionsInOneIteration() {
-    ChannelConfig config = server.server.listener.config();
-    var handle = (RecvByteBufAllocator.ExtendedHandle) config.getRecvByteBufAllocator().newHandle();
-    handle.reset(config);
+  void acceptsAllWaitingConnectionsInOneIteration() throws Exception {
+    int connectionCount = 100;
+    Channel listener = server.server.listener;
+    var firstIterationCount = new CompletableFuture<Integer>();
+    var counter =
+        new ChannelInboundHandlerAdapter() {
+          private int acceptedCount;
 
-    handle.incMessagesRead(500);
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            acceptedCount++;
+            context.fireChannelRead(message);
+          }
 
-    assertThat(handle.continueReading()).isTrue();
+          @Override
+          public void channelReadComplete(ChannelHandlerContext context) {
+            firstIterationCount.complete(acceptedCount);
+          }
+        };
+
+    // The connections fill the accept queue while the listener's event loop runs this task.
+    Callable<WireClient> connectClients =
+        () -> {
+          listener.pipeline().addFirst(counter);
+          for (int count = 1; count < connectionCount; count++) {
+            server.connectClient();
+          }
+          return server.connectClient();
+        };
+    WireClient lastClient = listener.eventLoop().submit(connectClients).get();
+
+    assertThat(lastClient.callCommands("PING")).containsExactly("+PONG");
+    assertThat(firstIterationCount.get(20, TimeUnit.SECONDS)).isEqualTo(connectionCount);
   }
 }
