@@ -1,6 +1,7 @@
 package io.headwater.partition;
 
 import io.headwater.delta.InflatedDeltas;
+import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class Leader implements KeyStates {
   private final InflatedDeltas inflatedDeltas = new InflatedDeltas();
   private final List<OptimisticReads> openReads = new ArrayList<>();
   private volatile PartitionState state;
+  private Supplier<@Nullable Failure> admissionCheck = () -> Failure.UNAVAILABLE;
   private boolean stopped;
 
   private List<Mutation> mutations = new ArrayList<>();
@@ -73,6 +76,18 @@ public final class Leader implements KeyStates {
   /** Thread-safe. */
   public PartitionState getState() {
     return state;
+  }
+
+  /**
+   * Returns why the partition refuses writes now, or null. Every kind of write checks this in the
+   * task that evaluates it, because a switchover relies on no write following its drain.
+   */
+  public @Nullable Failure getWriteFailure() {
+    return admissionCheck.get();
+  }
+
+  void setAdmissionCheck(Supplier<@Nullable Failure> check) {
+    admissionCheck = check;
   }
 
   public void setState(PartitionState newState) {

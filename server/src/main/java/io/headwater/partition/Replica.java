@@ -7,6 +7,7 @@ import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
-  /** Bounds the memory of one store batch while a replica replays a long log. */
+  /** Bounds the memory of one store batch, and the time for which other partitions wait for it. */
   private static final long MAX_BATCH_BYTES = 1 << 20;
 
   private record Leadership(Leader leader, LeaderListener listener, WritePipeline writes) {}
@@ -383,6 +385,7 @@ public final class Replica {
     }
   }
 
+  /** Returns the size of the records that {@code mutations} have written or read. */
   private long addMutations(List<Mutation> mutations, StoreBatch batch) {
     long recordBytes = 0;
     for (Mutation mutation : mutations) {
@@ -391,7 +394,9 @@ public final class Replica {
       if (mutation.next() == null && mutation.previous() != null) {
         removedKeys.recordRemoval(mutation.key(), mutation.previous());
       }
-      recordBytes += mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
+      int nextBytes = mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
+      KeyMetadata base = mutation.delta() == null ? null : mutation.previous();
+      recordBytes += Math.max(nextBytes, base == null ? 0 : base.recordBytes());
     }
     return recordBytes;
   }
@@ -403,15 +408,17 @@ public final class Replica {
     private int installNumber;
 
     @Override
-    public void applyEntries(List<Entry> entries) {
+    public int applyEntries(List<Entry> entries) {
+      ListIterator<Entry> remaining = entries.listIterator();
       try {
-        for (Iterator<Entry> remaining = entries.iterator(); valid && remaining.hasNext(); ) {
+        if (valid) {
           applyBatch(remaining);
           LargeAllocations.releaseBytes();
         }
       } catch (DamagedDataException damage) {
         handleDamage(damage);
       }
+      return valid ? remaining.nextIndex() : entries.size();
     }
 
     @Override
@@ -424,6 +431,7 @@ public final class Replica {
       if (valid) {
         Leader leader = new Leader(Replica.this, term);
         LeaderListener listener = listenerFactory.apply(leader);
+        leader.setAdmissionCheck(listener::getWriteFailure);
         leadership = new Leadership(leader, listener, new WritePipeline(leader, listener));
       }
     }

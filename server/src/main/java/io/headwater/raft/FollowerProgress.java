@@ -268,6 +268,11 @@ final class FollowerProgress {
     return storedIndex < retainedLog.getBaseIndex() ? Long.MAX_VALUE : storedIndex;
   }
 
+  /** Returns the last index that the follower has applied, or 0 without a recent report. */
+  long getAppliedIndex() {
+    return hasRespondedRecently() && stateValid ? appliedIndex : 0;
+  }
+
   long getMatchIndex() {
     return matchIndex;
   }

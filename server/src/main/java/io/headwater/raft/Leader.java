@@ -43,6 +43,7 @@ final class Leader implements Role {
   private final long firstIndexOfTerm;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private final ProposalThrottle throttle = new ProposalThrottle();
   private long durableIndex;
   private long awaitedDurableIndex;
   private long currentThroughIndex;
@@ -105,9 +106,12 @@ final class Leader implements Role {
   }
 
   void propose(long proposalTerm, byte[] payload, LongConsumer onAppended, Runnable onCommitted) {
-    if (proposalTerm != term || !serving) {
-      return;
+    if (proposalTerm == term && serving) {
+      throttle.submitProposal(() -> appendProposal(payload, onAppended, onCommitted));
     }
+  }
+
+  private void appendProposal(byte[] payload, LongConsumer onAppended, Runnable onCommitted) {
     if (replica.hasBacklog(2 * replica.context.config.maxBacklogBytes())) {
       LOGGER.warn("{} gives up leadership: its log or state machine is too far behind", replica);
       startHandover(RaftGroup.NO_LEADER);
@@ -249,6 +253,45 @@ final class Leader implements Role {
     } else {
       advanceSnapshots();
       advanceMembership();
+      throttle.handleTick(computeQuorumAppliedIndex(), replica.machine.getOverdueIndex());
+      handOverIfLagging();
+    }
+  }
+
+  /**
+   * Returns the last index that enough followers for a quorum have applied or, if fewer report
+   * their progress, all of those.
+   */
+  private long computeQuorumAppliedIndex() {
+    List<Integer> voters = replica.getMembership().voters();
+    long[] indexes = new long[followers.size()];
+    int reportCount = 0;
+    for (FollowerProgress follower : followers) {
+      if (follower.getAppliedIndex() > 0 && voters.contains(follower.nodeId)) {
+        indexes[reportCount++] = follower.getAppliedIndex();
+      }
+    }
+    Arrays.sort(indexes, 0, reportCount);
+    int requiredCount = Math.min(reportCount, Memberships.getQuorumSize(voters) - 1);
+    return requiredCount == 0 ? ProposalThrottle.NO_INDEX : indexes[reportCount - requiredCount];
+  }
+
+  /** The longest log wins an election, even if its replica has a backlog that others have not. */
+  private void handOverIfLagging() {
+    long overdueIndex = replica.machine.getOverdueIndex();
+    if (handingOver
+        || replica.machine.getAppliedIndex() >= Math.min(overdueIndex, firstIndexOfTerm - 1)) {
+      return;
+    }
+    for (FollowerProgress follower : followers) {
+      if (follower.getAppliedIndex() >= overdueIndex
+          && follower.isCurrentThrough(log.getLastIndex())
+          && replica.getMembership().voters().contains(follower.nodeId)) {
+        LOGGER.info(
+            "{} hands over to node {}, which has no apply backlog", replica, follower.nodeId);
+        startHandover(follower.nodeId);
+        return;
+      }
     }
   }
 
@@ -293,6 +336,7 @@ final class Leader implements Role {
 
   /** Ends the state machine's leadership and any snapshot transfer. Entries are still sent. */
   private void stopServing() {
+    throttle.discardProposals();
     if (serving) {
       serving = false;
       replica.machine.reportLeadershipLost();

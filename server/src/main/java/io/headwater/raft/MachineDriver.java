@@ -1,12 +1,10 @@
 package io.headwater.raft;
 
 import io.headwater.runtime.HeapBudget;
-import io.headwater.runtime.Scheduler;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -40,12 +38,17 @@ final class MachineDriver {
   private final GroupReplica replica;
   private final GroupLog log;
   private final StateMachine machine;
-  private final Scheduler machineScheduler;
+  private final MachineQueue machineQueue;
   private final LogPosition initialPosition;
   private final HeapBudget.Account memory;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean awaitingWindow = new AtomicBoolean();
   private final ReplayTracker replay = new ReplayTracker();
+
+  /** A ring of the commit indexes at the last ticks. */
+  private final long[] recentCommitIndexes = new long[Ticks.MAX_APPLY_LAG];
+
+  private int oldestTickIndex;
   private State state = State.AHEAD_OF_LOG;
   private long dispatchedIndex;
   private long commitIndexAtInstall;
@@ -69,7 +72,9 @@ final class MachineDriver {
     this.log = replica.log;
     this.memory = replica.context.applyBudget.openAccount();
     this.machine = definition.machine();
-    this.machineScheduler = definition.machineScheduler();
+    this.machineQueue =
+        new MachineQueue(
+            definition.machineScheduler(), this::applyOnMachine, () -> leadershipReported);
     this.initialPosition = definition.appliedPosition();
   }
 
@@ -118,6 +123,15 @@ final class MachineDriver {
     return verifiedIndex;
   }
 
+  /** Returns the commit index of {@link Ticks#MAX_APPLY_LAG} ago. */
+  long getOverdueIndex() {
+    return Math.min(recentCommitIndexes[oldestTickIndex], replica.getCommitIndex());
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
   long getDispatchedIndex() {
     return dispatchedIndex;
   }
@@ -141,7 +155,7 @@ final class MachineDriver {
   }
 
   void reportLeadershipLost() {
-    machineScheduler.execute(
+    machineQueue.submitCall(
         () -> {
           if (leadershipReported) {
             leadershipReported = false;
@@ -151,7 +165,7 @@ final class MachineDriver {
   }
 
   void runOnMachine(Consumer<StateMachine> action) {
-    machineScheduler.execute(() -> action.accept(machine));
+    machineQueue.submitCall(() -> action.accept(machine));
   }
 
   private void compareInitialPositionWithLog() {
@@ -205,6 +219,8 @@ final class MachineDriver {
     long commitIndex = replica.getCommitIndex();
     busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
     commitIndexAtTick = commitIndex;
+    recentCommitIndexes[oldestTickIndex] = commitIndex;
+    oldestTickIndex = (oldestTickIndex + 1) % recentCommitIndexes.length;
     verifiedIndex = appliedIndexAtTick;
     appliedIndexAtTick = state == State.VALID ? appliedIndex : 0;
     replay.handleTick(appliedIndex, getGroupCommitIndex());
@@ -291,29 +307,29 @@ final class MachineDriver {
     long excessBytes = replica.context.getExcessBytes(byteCount);
     memory.chargeBytes(excessBytes);
     memory.cancelReservation();
-    Executor executor =
-        isReadAwaitingEntries() ? machineScheduler : machineScheduler::executeInBatch;
-    executor.execute(
-        () -> {
-          applyOnMachine(entries, byteCount);
-          memory.releaseBytes(excessBytes);
-        });
-    if (replica.getRole() instanceof Leader leader) {
-      leader.noteEntriesDispatched(lastIndex);
-    }
-  }
-
-  private void applyOnMachine(List<LogEntry> entries, long byteCount) {
-    if (stopped) {
-      return;
-    }
     List<StateMachine.Entry> committed = new ArrayList<>(entries.size());
     for (LogEntry entry : entries) {
       var position = new LogPosition(entry.term(), entry.index());
       committed.add(new StateMachine.Entry(position, getPayload(entry)));
     }
-    machine.applyEntries(committed);
-    appliedIndex = entries.getLast().index();
+    machineQueue.submitEntries(
+        committed, isReadAwaitingEntries(), () -> releaseWindow(byteCount, excessBytes));
+    if (replica.getRole() instanceof Leader leader) {
+      leader.noteEntriesDispatched(lastIndex);
+    }
+  }
+
+  private int applyOnMachine(List<StateMachine.Entry> entries) {
+    if (stopped) {
+      return entries.size();
+    }
+    int appliedCount = machine.applyEntries(entries);
+    appliedIndex = entries.get(appliedCount - 1).position().index();
+    return appliedCount;
+  }
+
+  private void releaseWindow(long byteCount, long excessBytes) {
+    memory.releaseBytes(excessBytes);
     queuedBytes.addAndGet(-byteCount);
     if (awaitingWindow.getAndSet(false)) {
       replica.context.scheduler.execute(replica::markChanged);
@@ -365,7 +381,7 @@ final class MachineDriver {
   }
 
   private void runUnlessStopped(Runnable task) {
-    machineScheduler.execute(
+    machineQueue.submitCall(
         () -> {
           if (!stopped) {
             task.run();

@@ -43,7 +43,8 @@ public interface RaftGroup {
   /**
    * Appends the non-empty {@code payload} if this replica leads in {@code term}. Proposals of one
    * thread keep their order. If one is dropped, so are all later ones of that term, and {@link
-   * StateMachine#onLeadershipLost} is called.
+   * StateMachine#onLeadershipLost} is called. They are delayed while a quorum cannot apply the
+   * entries at their rate, so the caller must limit the number of its uncommitted proposals.
    */
   default void propose(long term, byte[] payload) {
     propose(term, payload, _ -> {}, () -> {});

@@ -40,8 +40,13 @@ public interface StateMachine {
     void close();
   }
 
-  /** Applies consecutive entries and stores the last position atomically with their effects. */
-  void applyEntries(List<Entry> entries);
+  /**
+   * Applies at least the first of the consecutive {@code entries}, and stores the last position
+   * atomically with the effects. Other groups wait meanwhile, so it must limit its work.
+   *
+   * @return the number of entries that it has applied or ignored; a later call gets the others
+   */
+  int applyEntries(List<Entry> entries);
 
   /**
    * Announces entries that {@link #applyEntries} will probably get. Unlike the other methods, it

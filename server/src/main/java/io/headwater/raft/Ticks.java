@@ -43,6 +43,14 @@ final class Ticks {
   /** Long enough for a read to outlast one election. */
   static final int READ_TIMEOUT = 40;
 
+  /** A state machine lags if it has not applied the entries that were committed this long ago. */
+  static final int MAX_APPLY_LAG = 20;
+
+  /** See {@link ProposalThrottle}. */
+  static final int MAX_PROPOSAL_DELAY = 10;
+
+  static final int THROTTLE_RECOVERY = 200;
+
   static final int SNAPSHOT_POLL_INTERVAL = 6;
   static final int SNAPSHOT_RETRY = 4;
   static final int SNAPSHOT_TIMEOUT = 100;

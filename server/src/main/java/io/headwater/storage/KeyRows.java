@@ -90,6 +90,14 @@ final class KeyRows {
 
   /** Takes the record from the cache if that holds the version in {@code view}. */
   @Nullable KeyState readState(EngineView view, Key key) {
+    // The row of a buffered change is composed of all its patches, which a cached record replaces.
+    KeyChangeLog.Entry entry =
+        view instanceof BufferedView buffered ? buffered.findBufferedEntry(key) : null;
+    KeyMetadata metadata = entry == null ? null : entry.readMetadata();
+    KeyState largeState = metadata == null ? null : findLargeState(metadata);
+    if (largeState != null) {
+      return largeState;
+    }
     byte[] rowKey = rowKeys.encodeKey(key);
     byte[] value = view.getValue(Family.METADATA, rowKey);
     if (value == null) {
@@ -164,10 +172,9 @@ final class KeyRows {
 
   private KeyState assembleState(EngineView view, Key key, byte[] rowKey, MetadataRow row) {
     KeyMetadata metadata = row.metadata();
-    byte[] cachedRecord =
-        isLarge(metadata.recordBytes()) ? cache.getLargeRecords().getValue(metadata.hash()) : null;
-    if (cachedRecord != null) {
-      return new KeyState(metadata, cachedRecord);
+    KeyState cachedState = findLargeState(metadata);
+    if (cachedState != null) {
+      return cachedState;
     }
     LargeAllocations.announceBytes(metadata.recordBytes());
     boolean hasRecordRow = MetadataRow.hasRecordRow(metadata);
@@ -175,6 +182,12 @@ final class KeyRows {
         row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);
     cacheIfLarge(state);
     return state;
+  }
+
+  private @Nullable KeyState findLargeState(KeyMetadata metadata) {
+    byte[] record =
+        isLarge(metadata.recordBytes()) ? cache.getLargeRecords().getValue(metadata.hash()) : null;
+    return record == null ? null : new KeyState(metadata, record);
   }
 
   private void cacheIfLarge(KeyState state) {

@@ -18,7 +18,7 @@ final class CountingMachine implements StateMachine {
   }
 
   @Override
-  public void applyEntries(List<Entry> entries) {
+  public int applyEntries(List<Entry> entries) {
     for (Entry entry : entries) {
       payloadBytes.addAndGet(entry.payload().length);
       if (leaderTerm > 0 && entry.payload().length > 0) {
@@ -26,6 +26,7 @@ final class CountingMachine implements StateMachine {
       }
     }
     position = entries.getLast().position();
+    return entries.size();
   }
 
   @Override

@@ -19,6 +19,8 @@ final class HashingMachine implements StateMachine {
   }
 
   Duration chunkInstallDuration = Duration.ZERO;
+  int maxSliceEntryCount = 32;
+  Consumer<Scheduler> sliceListener = _ -> {};
   int maxBatchEntryCount;
   long snapshotBytes;
 
@@ -44,15 +46,19 @@ final class HashingMachine implements StateMachine {
   }
 
   @Override
-  public void applyEntries(List<Entry> entries) {
+  public int applyEntries(List<Entry> entries) {
     maxBatchEntryCount = Math.max(maxBatchEntryCount, entries.size());
     assertFalse(installing, "entries applied during an installation");
-    for (Entry entry : damaged ? List.<Entry>of() : entries) {
+    // The hash varies the length of the slices without drawing from the simulation's generator.
+    int entryCount = Math.min(entries.size(), 1 + Math.floorMod(state.hash(), maxSliceEntryCount));
+    for (Entry entry : damaged ? List.<Entry>of() : entries.subList(0, entryCount)) {
       assertEquals(state.position().index() + 1, entry.position().index());
       checker.checkApplied(entry);
       state = new State(entry.position(), HistoryChecker.hashEntry(state.hash(), entry));
       checker.checkState(state.position(), state.hash());
     }
+    sliceListener.accept(scheduler);
+    return entryCount;
   }
 
   @Override

@@ -69,8 +69,8 @@ public final class LeadershipObserver implements Consensus {
     }
 
     @Override
-    public void applyEntries(List<Entry> entries) {
-      machine.applyEntries(entries);
+    public int applyEntries(List<Entry> entries) {
+      return machine.applyEntries(entries);
     }
 
     @Override

@@ -70,7 +70,7 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyEntries(List<Entry> entries) {
+  public int applyEntries(List<Entry> entries) {
 
     for (Entry entry : entries) {
       position = entry.position();
@@ -93,6 +93,7 @@ final class MetadataStateMachine implements StateMachine {
       }
     }
     store.beginBatch().commit(encodeHeader());
+    return entries.size();
   }
 
   @Override
