@@ -7,4 +7,4 @@
 - **Fix.** The epoch is read last.
 - **Test.** `SwitchoverCommitTest` changes the directive after each number of reads; one case failed.
 - **Cost.** None.
-- **Lead.** `lost-writes apply` checks the drain at the source, but not the directive's epoch. Whether a page can pass between the commit and the next tick was not tested.
+- **Related.** `lost-writes apply` had the same fault: [bug 501](bug-501-apply-at-switchover-commit.md).

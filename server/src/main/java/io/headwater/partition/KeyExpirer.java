@@ -7,7 +7,6 @@ import io.headwater.record.Key;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 
 /**
  * Deletes the expired keys of a source partition. Beyond keeping up with the expiring records that
@@ -20,7 +19,6 @@ final class KeyExpirer {
   private static final int MAX_DELETION_KEYS = 256;
 
   private final Leader leader;
-  private final LeaderListener listener;
   private final Consumer<Operation> pipeline;
   private final LeaderPermit permit;
   private boolean batchInFlight;
@@ -28,9 +26,8 @@ final class KeyExpirer {
   /** How many keys may be deleted without the permit, because as many were given an expiry time. */
   private long allowance;
 
-  KeyExpirer(Leader leader, LeaderListener listener, Consumer<Operation> pipeline) {
+  KeyExpirer(Leader leader, Consumer<Operation> pipeline) {
     this.leader = leader;
-    this.listener = listener;
     this.pipeline = pipeline;
     this.permit = leader.getReplica().getContext().permits().expiryBacklog;
     leader.scheduleRepeatedly(Duration.ofMillis(100), this::deleteExpiredKeys);
@@ -40,16 +37,26 @@ final class KeyExpirer {
     allowance += recordCount;
   }
 
-  /** Returns operations that delete those of {@code keys} that have expired. */
-  static List<Operation> createDeletions(List<Key> keys) {
-    return keys.stream()
-        .gather(Gatherers.windowFixed(MAX_DELETION_KEYS))
-        .<Operation>map(Deletion::new)
-        .toList();
+  /**
+   * Deletes those of {@code keys} that have expired, and then runs {@code onFinished} on the
+   * partition's scheduler. One batch at a time enters the pipeline, behind the writes of clients.
+   */
+  void deleteKeys(List<Key> keys, Runnable onFinished) {
+    if (keys.isEmpty()) {
+      onFinished.run();
+      return;
+    }
+    int batchSize = Math.min(keys.size(), MAX_DELETION_KEYS);
+    pipeline.accept(
+        new Deletion(
+            keys.subList(0, batchSize),
+            succeeded ->
+                deleteKeys(
+                    succeeded ? keys.subList(batchSize, keys.size()) : List.of(), onFinished)));
   }
 
   private void deleteExpiredKeys() {
-    if (batchInFlight || listener.getWriteFailure() != null) {
+    if (batchInFlight || leader.getWriteFailure() != null) {
       return;
     }
     Replica replica = leader.getReplica();
@@ -66,16 +73,28 @@ final class KeyExpirer {
     }
     if (!keys.isEmpty()) {
       batchInFlight = true;
-      pipeline.accept(new Batch(keys));
+      pipeline.accept(
+          new Deletion(keys, succeeded -> finishBatch(succeeded && keys.size() == BATCH_SIZE)));
+    }
+  }
+
+  private void finishBatch(boolean continuing) {
+    batchInFlight = false;
+    permit.releasePermit(leader);
+    if (continuing) {
+      deleteExpiredKeys();
     }
   }
 
   /** Reads keys, which deletes those that have expired. */
-  private static class Deletion implements Operation {
+  private final class Deletion implements Operation {
     private final List<Key> keys;
+    private final Consumer<Boolean> onFinished;
 
-    Deletion(List<Key> keys) {
+    /** {@code onFinished} learns whether it succeeded, in a task of the leader. */
+    Deletion(List<Key> keys, Consumer<Boolean> onFinished) {
       this.keys = keys;
+      this.onFinished = onFinished;
     }
 
     @Override
@@ -99,37 +118,13 @@ final class KeyExpirer {
     }
 
     @Override
-    public void onSuccess() {}
-
-    @Override
-    public void onFailure(Failure failure) {}
-  }
-
-  /** A deletion of the background expiry. */
-  private final class Batch extends Deletion {
-    Batch(List<Key> keys) {
-      super(keys);
-    }
-
-    @Override
     public void onSuccess() {
-      leader.execute(
-          () -> {
-            finishBatch();
-            if (getKeys().size() == BATCH_SIZE) {
-              deleteExpiredKeys();
-            }
-          });
+      leader.execute(() -> onFinished.accept(true));
     }
 
     @Override
     public void onFailure(Failure failure) {
-      finishBatch();
-    }
-
-    private void finishBatch() {
-      batchInFlight = false;
-      permit.releasePermit(leader);
+      leader.execute(() -> onFinished.accept(false));
     }
   }
 }

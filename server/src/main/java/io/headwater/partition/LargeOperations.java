@@ -57,6 +57,9 @@ final class LargeOperations {
   /** The operations that wait for a lane or a slot, in order of arrival. */
   private final List<Operation> deferred = new ArrayList<>();
 
+  /** See {@link #suspendOperation}. */
+  private final List<Operation> suspended = new ArrayList<>();
+
   private final BitSet blockedSlots = new BitSet();
   private final Map<Operation, RequestLane> requiredLanes = new WeakHashMap<>();
   private boolean aborted;
@@ -79,7 +82,7 @@ final class LargeOperations {
   }
 
   boolean isIdle() {
-    return executions.isEmpty();
+    return executions.isEmpty() && suspended.isEmpty();
   }
 
   /** Takes {@code operation} if it is large, must follow one that is, or has an outdated result. */
@@ -113,6 +116,24 @@ final class LargeOperations {
     enterLane(operation, RequestLane.SLOW);
   }
 
+  /**
+   * Drops the result of {@code operation}, and holds it and the later operations of its slots until
+   * {@link #resumeOperation}. Expiries pass it.
+   */
+  void suspendOperation(Operation operation) {
+    suspended.add(operation);
+    operation.onDeferred();
+    blockSlots(operation);
+    releaseResult(operation);
+  }
+
+  void resumeOperation(Operation operation) {
+    if (suspended.remove(operation)) {
+      deferred.addFirst(operation);
+      resumeDeferred();
+    }
+  }
+
   /** Returns whether {@code operation} was executed here, and so cannot be deferred again. */
   boolean hasResult(Operation operation) {
     return findExecution(operation) != null;
@@ -136,6 +157,8 @@ final class LargeOperations {
   /** Fails the deferred operations, as soon as no other thread executes one of them. */
   void abortOperations() {
     aborted = true;
+    deferred.addAll(0, suspended);
+    suspended.clear();
     for (Execution execution : List.copyOf(executions)) {
       if (!execution.running) {
         removeExecution(execution);
@@ -298,6 +321,7 @@ final class LargeOperations {
     resumeOperations.accept(List.copyOf(deferred));
     deferred.clear();
     blockedSlots.clear();
+    suspended.forEach(this::blockSlots);
     for (Execution execution : executions) {
       if (execution.result == null) {
         blockSlots(execution.operation);

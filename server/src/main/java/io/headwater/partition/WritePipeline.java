@@ -59,7 +59,7 @@ final class WritePipeline {
     this.leader = leader;
     this.listener = listener;
     this.memory = new EntryReservation(leader, this::resumeProposals);
-    this.expirer = new KeyExpirer(leader, listener, batch -> submitOperations(List.of(batch)));
+    this.expirer = new KeyExpirer(leader, batch -> submitOperations(List.of(batch)));
     this.largeOperations =
         new LargeOperations(
             leader,
@@ -131,7 +131,7 @@ final class WritePipeline {
     if (closing && !largeOperations.isIdle()) {
       abortUnproposedOperations();
     }
-    Failure refusal = listener.getWriteFailure();
+    Failure refusal = leader.getWriteFailure();
     if (refusal != null) {
       List<Operation> refused = List.copyOf(waitingOperations);
       waitingOperations.clear();
@@ -186,10 +186,8 @@ final class WritePipeline {
    */
   private void repeatAfterExpiry(List<Key> expiredKeys) {
     Operation operation = waitingOperations.remove();
-    largeOperations.releaseResult(operation);
-    operation.onDeferred();
-    waitingOperations.addFirst(operation);
-    KeyExpirer.createDeletions(expiredKeys).forEach(waitingOperations::addFirst);
+    largeOperations.suspendOperation(operation);
+    expirer.deleteKeys(expiredKeys, () -> largeOperations.resumeOperation(operation));
   }
 
   private void proposeEntry() {

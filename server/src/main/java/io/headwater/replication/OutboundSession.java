@@ -225,8 +225,7 @@ final class OutboundSession {
           requirePhase(fullsync, message).receiveVersionReply(reply, packet.statements());
       case SinkMessage.Restore restore ->
           sink.getLostWriteReceiver()
-              .applyGroups(
-                  sink.isAcceptingWrites(), restore, packet.statements(), window::sendMessage);
+              .applyGroups(restore, packet.statements(), window::sendMessage);
     }
   }
 

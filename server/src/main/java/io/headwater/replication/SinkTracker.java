@@ -174,10 +174,6 @@ final class SinkTracker implements SessionOwner {
     return lostWriteReceiver;
   }
 
-  boolean isAcceptingWrites() {
-    return source.isAcceptingWrites();
-  }
-
   void runTick() {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     boolean enabled = site != null && !site.paused() && link.isConnected();

@@ -9,7 +9,6 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,10 +134,7 @@ class KeyCountBoundTest {
             "a-1", "other", true, keyspace -> keyCount.set(keyspace.getKeyCount())));
 
     assertThat(deployment.awaitResult(read)).isNull();
-    ExpectedFailure.assertStillFails(
-        484,
-        "remaining keys",
-        () -> assertThat(keyCount.get()).as("remaining keys").isGreaterThan(names.size() / 2));
+    assertThat(keyCount.get()).as("remaining keys").isGreaterThan(names.size() / 2);
   }
 
   @Test

@@ -40,6 +40,25 @@ public final class SourceSessions {
   public static Failure getWriteFailure(
       ReplicatedPartition partition, Supplier<SiteDirective> directives)
       throws ReflectiveOperationException {
+    return replaceDirectives(partition, directives).getWriteFailure();
+  }
+
+  /** Shows {@code directive} to the admission check of a leading source, but not to its ticks. */
+  public static void replaceDirectiveOfAdmission(
+      ReplicatedPartition partition, SiteDirective directive) throws ReflectiveOperationException {
+    var replicator = (PartitionReplicator) readField(partition, "replicator");
+    Supplier<SiteDirective> actual = replicator.getContext().site().directive();
+    replaceDirectives(partition, () -> isCalledBy("getWriteFailure") ? directive : actual.get());
+  }
+
+  private static boolean isCalledBy(String methodName) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(methodName)));
+  }
+
+  private static PartitionReplicator replaceDirectives(
+      ReplicatedPartition partition, Supplier<SiteDirective> directives)
+      throws ReflectiveOperationException {
     var replicator = (PartitionReplicator) readField(partition, "replicator");
     LeaderContext context = replicator.getContext();
     Object[] components =
@@ -54,7 +73,7 @@ public final class SourceSessions {
       field.setAccessible(true);
       field.set(owner, new LeaderContext(context.leader(), context.state(), site));
     }
-    return replicator.getWriteFailure();
+    return replicator;
   }
 
   private static Object readField(Object target, String fieldName) {

@@ -59,12 +59,10 @@ public final class LostWriteReceiver {
    * durable.
    */
   public void applyGroups(
-      boolean acceptingWrites,
-      SinkMessage.Restore restore,
-      List<Statement> statements,
-      Consumer<SourceMessage> reply) {
+      SinkMessage.Restore restore, List<Statement> statements, Consumer<SourceMessage> reply) {
     BitSet appliedGroups = new BitSet();
-    if (!acceptingWrites || context.getReplica().getContext().diskFull().getAsBoolean()) {
+    if (context.leader().getWriteFailure() != null
+        || context.getReplica().getContext().diskFull().getAsBoolean()) {
       reply.accept(new SourceMessage.RestoreReply(false, appliedGroups));
       return;
     }
