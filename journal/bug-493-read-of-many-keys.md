@@ -12,9 +12,9 @@
   | Instead: a prototype of the filter below | 96, 234, 107, 79 |
   | Instead: sorting the hashes, which only detects duplicates | 102, 70, 69, 38 |
 
-- **Fix.** `RequestBatch.selectDistinctKeys` first marks each key's hash in a bit set. Only keys that share a bit, about 6%, enter a hash set.
-  In one run each on three real nodes, 2 of 8 reads caused elections before the change, and 0 of 8 after it.
-- **Test.** `RequestBatchTest.distinctKeysNeedNoHashSetEntryPerKey` measured 57 allocated bytes per key without the fix, and permits 24.
-- **Limit.** The work is still one task, linear in the keys, so a slower host can still exceed the timeout. Keys that each occur twice all enter the hash set.
-  `WATCH`, `SUBSCRIBE` and forwarded writes of as many names were not measured.
+- **First fix.** `RequestBatch.selectDistinctKeys` first marks each key's hash in a bit set. Only keys that share a bit, about 6%, enter a hash set.
+  In one run each on three real nodes, 2 of 8 reads caused elections before the change, and 0 of 8 after it. The work was still one task, linear in the keys.
+- **Second fix.** The keys and the slot of a request of 1 MiB or more are computed on another thread, while its connection parses nothing.
+  A request above the key limit of a write keeps its duplicates, since it runs on the read pool anyway.
+- **Tests.** `ManyKeysTest`; `RequestBatchTest.distinctKeysNeedNoHashSetEntryPerKey` measured 57 allocated bytes per key without the filter, and permits 24.
 - **Cost.** Two more passes over a batch's keys.

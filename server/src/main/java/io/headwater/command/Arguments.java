@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments of a request; index 0 is the command name. Text is ISO 8859-1, which preserves
@@ -14,6 +15,7 @@ public class Arguments {
   private static final int MAX_EXCERPT_LENGTH = 128;
 
   private final byte[][] values;
+  @Nullable PreparedKeys preparedKeys;
 
   /** Takes ownership of {@code values}. */
   public Arguments(byte[][] values) {
@@ -22,6 +24,14 @@ public class Arguments {
 
   Arguments(Arguments source) {
     this(source.values);
+  }
+
+  /**
+   * Does the work of {@link Command.KeyPositions#extractKeys} and {@link
+   * Invocation#computeCommonSlot} on the calling thread, so that later calls return at once.
+   */
+  public final void prepareKeys(Command.KeyPositions positions) {
+    preparedKeys = new PreparedKeys(positions, this);
   }
 
   public final int getCount() {

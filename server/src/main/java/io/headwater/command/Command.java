@@ -50,6 +50,10 @@ public record Command(
       if (first == 1 && last == 1 && countIndex == 0) {
         return List.of(createKey(arguments.getBytes(1)));
       }
+      PreparedKeys prepared = arguments.preparedKeys;
+      if (prepared != null && prepared.positions.equals(this)) {
+        return prepared.requireValidKeys();
+      }
       List<Key> keys = new ArrayList<>();
       int lastIndex = last < 0 ? arguments.getCount() + last : last;
       for (int index = first; first > 0 && index <= lastIndex; index += step) {
@@ -62,6 +66,11 @@ public record Command(
         }
       }
       return keys;
+    }
+
+    /** Returns whether the number of keys depends on the request. */
+    public boolean isVariable() {
+      return last < 0 || countIndex > 0;
     }
 
     private static Key createKey(byte[] bytes) {

@@ -32,6 +32,9 @@ public final class Invocation implements Task {
    * @throws CommandException if the slots differ
    */
   public static int computeCommonSlot(List<Key> keys, int requiredSlot) {
+    if (keys instanceof PreparedKeys prepared && requiredSlot == NO_SLOT) {
+      return prepared.getCommonSlot();
+    }
     int commonSlot = requiredSlot;
     for (int index = 0; index < keys.size(); index++) {
       int slot = Slots.computeSlot(keys.get(index).getBytes());

@@ -16,7 +16,7 @@ public interface TaskBatch {
   /** Limits a batch of several tasks to 1,024 keys. */
   long KEY_OVERHEAD_BYTES = 1 << 10;
 
-  /** Returns the distinct keys of all tasks. */
+  /** Returns the keys of all tasks, which are distinct unless they exceed the limit of a write. */
   List<Key> getKeys();
 
   /** See {@link Operation#containsScript}. */

@@ -12,8 +12,8 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.runtime.LargeAllocations;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,7 @@ final class RequestEncoder {
   private final @Nullable Keyspace bases;
   private final ByteWriter body = new ByteWriter();
   private final List<Statement> values = new ArrayList<>();
-  private final Map<Key, Integer> keyIndexes = new HashMap<>();
+  private final Map<Key, Integer> keyIndexes = new LinkedHashMap<>();
 
   /** A task's keys share their arrays with its arguments. */
   private final IdentityHashMap<byte[], Key> keysByArgument = new IdentityHashMap<>();
@@ -72,7 +72,7 @@ final class RequestEncoder {
   private RequestEncoder(TaskBatch batch, @Nullable Keyspace bases) {
     this.batch = batch;
     this.bases = bases;
-    batch.getKeys().forEach(key -> keyIndexes.put(key, keyIndexes.size()));
+    batch.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
   }
 
   /** Encodes {@code batch} with deltas against {@code bases}, or without deltas if that is null. */
@@ -103,7 +103,7 @@ final class RequestEncoder {
         maxReplyBytes,
         batch.containsScript(),
         body.toByteArray(),
-        batch.getKeys(),
+        List.copyOf(keyIndexes.keySet()),
         values);
   }
 

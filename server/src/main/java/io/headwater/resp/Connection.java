@@ -80,6 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int submittedBatchCount;
   private long memoryWaitMillis;
   private boolean memoryRetryScheduled;
+  private boolean preparingRequest;
   private boolean paused;
   private boolean inputRetained;
   private boolean inputStalled;
@@ -256,6 +257,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     readAhead.setBlocker(blocker);
     runAlone(request, action);
     barrierBlocks = true;
+  }
+
+  /**
+   * Runs {@code preparation} on another thread, and then {@code continuation} on the event loop
+   * unless the connection has closed. It parses no request meanwhile.
+   */
+  void prepareRequest(Runnable preparation, Runnable continuation) {
+    preparingRequest = true;
+    addSubmittedBatches(1);
+    CompletableFuture.runAsync(preparation, server.keyExecutor)
+        .thenRunAsync(
+            () -> {
+              preparingRequest = false;
+              if (!closed) {
+                continuation.run();
+              }
+            },
+            dispatcher::executeTask)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                channel.pipeline().fireExceptionCaught(failure);
+              }
+              addSubmittedBatches(-1);
+              dispatcher.markChanged(this);
+            },
+            dispatcher::executeTask);
   }
 
   private boolean isBlocked() {
@@ -502,6 +530,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean canAcceptRequest() {
     return barrier == null
+        && !preparingRequest
         && undeliveredMessageCount < server.limits.maxPendingRequests()
         && pendingRequests.size() < server.limits.maxPendingRequests()
         && admissionShare.hasRoom()

@@ -85,7 +85,7 @@ final class RequestBatch implements Operation, TaskBatch {
     for (int index = 1; singleKey && index < tasks.size(); index++) {
       singleKey = tasks.get(index).task.getKeys().equals(firstKeys);
     }
-    if (singleKey) {
+    if (singleKey || (tasks.size() == 1 && firstKeys.size() > KeyValueService.MAX_OPERATION_KEYS)) {
       return firstKeys;
     }
     List<Key> allKeys = new ArrayList<>();
@@ -94,9 +94,8 @@ final class RequestBatch implements Operation, TaskBatch {
   }
 
   /**
-   * Returns the first occurrence of each of {@code keys}, in order. A hash set of a million keys
-   * would occupy the event loop for most of an election timeout, so only the keys that share a bit
-   * of a filter with another key enter one (journal/bug-493-read-of-many-keys.md).
+   * Returns the first occurrence of each of {@code keys}, in order. Only the keys that share a bit
+   * of a filter with another key enter a hash set (journal/bug-493-read-of-many-keys.md).
    */
   static List<Key> selectDistinctKeys(List<Key> keys) {
     int bitCount = Math.clamp((long) keys.size() * FILTER_BITS_PER_KEY, 1, Integer.MAX_VALUE);

@@ -179,6 +179,7 @@ public final class RespServer implements AutoCloseable {
     listener.close().awaitUninterruptibly();
     drainer.closeConnections();
     state.keylessScriptRunner.close();
+    state.keyExecutor.shutdown();
     state.broker.close();
     state.scriptEngine.close();
   }

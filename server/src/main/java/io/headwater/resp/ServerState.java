@@ -17,6 +17,9 @@ import io.headwater.script.ScriptEngine;
 import io.headwater.security.NodeSecurity;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,17 @@ final class ServerState {
   final ScriptCache scriptCache = new ScriptCache();
   final ScriptEngine scriptEngine = new ScriptEngine();
   final KeylessScriptRunner keylessScriptRunner = new KeylessScriptRunner();
+
+  /** Hashes the keys of large requests. Each connection has at most one in the queue. */
+  final ThreadPoolExecutor keyExecutor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("request-keys").daemon().factory());
+
   final AtomicLong readAheadBytes = new AtomicLong();
   final AtomicLong lastSessionId = new AtomicLong();
   final Set<Session> sessions = ConcurrentHashMap.newKeySet();

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol state of one connection. It turns each request into a reply or a task. */
 final class Session {
+  /** The keys of a request of this size and count take over a millisecond to hash. */
+  private static final int MIN_PREPARED_REQUEST_BYTES = 1 << 20;
+
+  private static final int MIN_PREPARED_ARGUMENT_COUNT = 16;
+
   final Connection connection;
   final ServerState server;
   final TransactionState transaction = new TransactionState(this);
@@ -58,6 +63,18 @@ final class Session {
       rejectRequest(request, arguments, endsTransaction ? transaction.abortExec(error) : error);
       return;
     }
+    if (request.argumentBytes >= MIN_PREPARED_REQUEST_BYTES
+        && arguments.getCount() >= MIN_PREPARED_ARGUMENT_COUNT
+        && command.keys().isVariable()) {
+      connection.prepareRequest(
+          () -> arguments.prepareKeys(command.keys()),
+          () -> dispatchCommand(request, command, arguments));
+    } else {
+      dispatchCommand(request, command, arguments);
+    }
+  }
+
+  private void dispatchCommand(Request request, Command command, Arguments arguments) {
     try {
       if (transaction.isQueueing() && !TransactionState.runsImmediately(command)) {
         transaction.queueCommand(request, command, arguments);
