@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class DeploymentStarter {
     try {
       StateFiles.runLocked(directory, () -> launchDeployment(options));
       Duration timeout = options.getTimeout(DeploymentSettings.load(directory).layout());
-      check = new ReadinessCheck(directory, previousSettings == null);
+      check = new ReadinessCheck(directory, previousSettings == null, System::nanoTime);
       options.getProgressListener().accept("Waiting for partition leaders and replication");
       ready =
           waitUntil(timeout, () -> check.findUnmetCondition().isEmpty() || check.isStalled())
@@ -49,13 +50,14 @@ final class DeploymentStarter {
       undoStart();
       throw e;
     }
-    if (!ready) {
+    Optional<String> condition = ready ? Optional.empty() : check.findUnmetCondition();
+    if (condition.isPresent()) {
       // The processes keep running: they may be recovering, and the operator may need their status.
       throw new IOException(
           "the deployment is not ready after %d s: %s; its processes are still running, see %s"
               .formatted(
                   Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
-                  check.findUnmetCondition().orElse("it became ready after the timeout"),
+                  condition.get(),
                   directory));
     }
   }

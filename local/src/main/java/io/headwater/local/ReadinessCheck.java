@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Determines whether {@code local up} may return, and creates the source of a new deployment once
@@ -26,13 +28,19 @@ final class ReadinessCheck {
   private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
+  private final LongSupplier nanoClock;
   private final List<String> acceptedStates;
   private final Set<LocalNode> readyNodes = new HashSet<>();
   private boolean creationPending;
-  private long lastProgressNanos = System.nanoTime();
+
+  /** The first of the consecutive checks that found no site with the data, or null. */
+  private @Nullable Long unsuppliedSinceNanos;
+
+  private boolean stalled;
 
   /** A new deployment is ready only after its first fullsync, which has no data to transfer. */
-  ReadinessCheck(Path directory, boolean newDeployment) {
+  ReadinessCheck(Path directory, boolean newDeployment, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.directory = directory;
     creationPending = newDeployment;
     acceptedStates =
@@ -41,6 +49,19 @@ final class ReadinessCheck {
 
   /** Returns a description of the first unmet condition, or empty if the deployment is ready. */
   Optional<String> findUnmetCondition() throws IOException {
+    Long previousSinceNanos = unsuppliedSinceNanos;
+    unsuppliedSinceNanos = null;
+    Optional<String> condition = checkDeployment();
+    Long nowNanos = unsuppliedSinceNanos;
+    stalled = false;
+    if (nowNanos != null && previousSinceNanos != null) {
+      stalled = nowNanos - previousSinceNanos > SOURCE_TIMEOUT.toNanos();
+      unsuppliedSinceNanos = previousSinceNanos;
+    }
+    return condition;
+  }
+
+  private Optional<String> checkDeployment() throws IOException {
     DeploymentSettings settings = DeploymentSettings.load(directory);
     List<LocalNode> nodes = new ArrayList<>();
     for (LocalNode node : settings.layout().getNodes(directory)) {
@@ -49,7 +70,6 @@ final class ReadinessCheck {
       }
     }
     if (creationPending) {
-      lastProgressNanos = System.nanoTime();
       try {
         new AdminClient(settings.layout().getNodes(directory).getFirst().getAdminAddress())
             .postJson("/v1/create", Map.of(), CREATION_TIMEOUT);
@@ -68,7 +88,6 @@ final class ReadinessCheck {
       }
       readyNodes.add(node);
     }
-    lastProgressNanos = System.nanoTime();
     List<String> sites = nodes.stream().map(LocalNode::site).distinct().toList();
     for (String site : sites) {
       LocalNode node = nodes.stream().filter(n -> n.site().equals(site)).findFirst().orElseThrow();
@@ -80,9 +99,12 @@ final class ReadinessCheck {
     return Optional.empty();
   }
 
-  /** Returns whether a site lacks its data and no site can supply it, which needs an operator. */
+  /**
+   * Returns whether the checks have found, for a while, that a site lacks its data and no site can
+   * supply it, which needs an operator. A slow check alone is no such finding.
+   */
   boolean isStalled() {
-    return System.nanoTime() - lastProgressNanos > SOURCE_TIMEOUT.toNanos();
+    return stalled;
   }
 
   /** Returns empty for a node of a sink that is cut off from the source that must fill it. */
@@ -95,9 +117,11 @@ final class ReadinessCheck {
     if (loading && isCut(node.site(), status.path("source").asText(), settings)) {
       return Optional.empty();
     }
-    if (!loading
-        || nodes.stream().map(ReadinessCheck::readStatus).anyMatch(ReadinessCheck::maySupplyData)) {
-      lastProgressNanos = System.nanoTime();
+    if (loading
+        && nodes.stream()
+            .map(ReadinessCheck::readStatus)
+            .noneMatch(ReadinessCheck::maySupplyData)) {
+      unsuppliedSinceNanos = nanoClock.getAsLong();
     }
     return Optional.of(
         "%s is not ready: %s"
