@@ -83,7 +83,9 @@ public record SiteStatus(
     CONNECTION_REFUSED,
     HANDSHAKE_REFUSED,
     /** A node of the sink has a full disk, or cannot write for another reason. */
-    SINK_DISK_FULL
+    SINK_DISK_FULL,
+    /** The stream replays a backlog: it has just resumed, or the lag falls. */
+    CATCHING_UP
   }
 
   /**

@@ -64,17 +64,25 @@ final class LagForecaster {
 
   private final Map<String, Deque<Observation>> histories = new HashMap<>();
 
+  /** When each remote site was last observed without a transfer. */
+  private final Map<String, Long> outageNanos = new HashMap<>();
+
+  /** The last cost of a write that was measured without a gap, for each remote site. */
+  private final Map<String, Double> unbiasedBytesPerWrite = new HashMap<>();
+
   /** Adds {@code current} to the history of {@code remoteSite}, and returns its diagnosis. */
   Diagnosis diagnoseLag(String remoteSite, Observation current) {
     boolean lagging = current.lagMillis > MAX_HEALTHY_LAG_MILLIS;
     Observation start = recordObservation(remoteSite, current);
+    boolean catchingUp = detectCatchUp(remoteSite, start, current);
     if (start == null) {
-      return new Diagnosis(lagging ? findCause(current, false) : null, null, null, null, null);
+      return new Diagnosis(
+          lagging ? findCause(current, false, catchingUp) : null, null, null, null, null);
     }
     double seconds = (current.nanoTime - start.nanoTime) / 1e9;
     double linkBytesPerSecond =
         (current.links.traffic.frameBytes() - start.links.traffic.frameBytes()) / seconds;
-    Double bytesPerWrite = computeBytesPerWrite(start, current);
+    Double bytesPerWrite = computeBytesPerWrite(remoteSite, start, current);
     // A sink does not know the source's write rate.
     double requiredBytesPerSecond =
         bytesPerWrite != null && current.isSource
@@ -85,7 +93,7 @@ final class LagForecaster {
             && current.links.traffic.bottleneck() == Bottleneck.LINK
             && requiredBytesPerSecond > linkBytesPerSecond;
     return new Diagnosis(
-        lagging ? findCause(current, overloaded) : null,
+        lagging ? findCause(current, overloaded, catchingUp) : null,
         bytesPerWrite == null ? null : roundFigure(bytesPerWrite),
         convertToMbps(linkBytesPerSecond),
         overloaded ? convertToMbps(requiredBytesPerSecond) : null,
@@ -125,25 +133,43 @@ final class LagForecaster {
     return observation.state == State.STREAMING || observation.state == State.FULLSYNC;
   }
 
-  private static @Nullable Double computeBytesPerWrite(Observation start, Observation current) {
+  /** A replay keeps some thread busy, which is no fault of its machine while the replay gains. */
+  private boolean detectCatchUp(
+      String remoteSite, @Nullable Observation start, Observation current) {
+    if (!isTransferring(current)) {
+      outageNanos.put(remoteSite, current.nanoTime);
+    }
+    Long lastOutageNanos = outageNanos.get(remoteSite);
+    return (lastOutageNanos != null && current.nanoTime - lastOutageNanos < WINDOW_NANOS)
+        || (start != null && current.lagMillis < start.lagMillis);
+  }
+
+  private @Nullable Double computeBytesPerWrite(
+      String remoteSite, Observation start, Observation current) {
     TrafficTotals before = start.links.traffic;
     TrafficTotals after = current.links.traffic;
     long statementCount = after.streamStatementCount() - before.streamStatementCount();
     long streamBytes = after.streamBytes() - before.streamBytes();
-    // Fullsync withholds writes to keys that await repair, so the streamed ones are a biased
-    // sample.
-    // It is used only if it fills the link. A sink cannot separate it from the repairs.
+    // Fullsync withholds writes to keys that await repair, so new records dominate the streamed
+    // ones.
+    // That sample is used only if it fills the link, and only as an upper bound.
+    // A sink cannot separate it from the repairs.
     boolean hasGap = start.state == State.FULLSYNC || current.state == State.FULLSYNC;
     boolean fillsLink =
         current.isSource
             && streamBytes
                 >= MIN_OVERLOAD_STREAM_SHARE * (after.frameBytes() - before.frameBytes());
-    return statementCount <= 0 || (hasGap && !fillsLink)
-        ? null
-        : (double) streamBytes / statementCount;
+    if (statementCount <= 0 || (hasGap && !fillsLink)) {
+      return null;
+    }
+    double measured = (double) streamBytes / statementCount;
+    if (!hasGap) {
+      unbiasedBytesPerWrite.put(remoteSite, measured);
+    }
+    return Math.min(measured, unbiasedBytesPerWrite.getOrDefault(remoteSite, measured));
   }
 
-  private static LagCause findCause(Observation current, boolean overloaded) {
+  private static LagCause findCause(Observation current, boolean overloaded, boolean catchingUp) {
     return switch (current.state) {
       case PAUSED -> LagCause.PAUSED;
       case DISCONNECTED ->
@@ -157,8 +183,8 @@ final class LagForecaster {
       case STREAMING ->
           switch (current.links.traffic.bottleneck()) {
             case LINK -> LagCause.LINK_FULL;
-            case ENCODER -> LagCause.SOURCE_SLOW;
-            case DECODER, NONE -> LagCause.SINK_SLOW;
+            case ENCODER -> catchingUp ? LagCause.CATCHING_UP : LagCause.SOURCE_SLOW;
+            case DECODER, NONE -> catchingUp ? LagCause.CATCHING_UP : LagCause.SINK_SLOW;
           };
     };
   }

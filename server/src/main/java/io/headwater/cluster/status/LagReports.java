@@ -61,6 +61,7 @@ public final class LagReports {
       LagCause measured = own.diagnosis().lagCause();
       boolean stalled =
           (measured == LagCause.SINK_SLOW
+                  || measured == LagCause.CATCHING_UP
                   || measured == LagCause.FULLSYNC
                   || measured == LagCause.SINK_DISK_FULL)
               && own.diagnosis().catchUpSeconds() == null;

@@ -26,6 +26,7 @@ class LagForecasterTest {
   private long lagMillis = 60_000;
   private long writesPerSecond = 4000;
   private long streamedPerSecond = 10_000;
+  private long bytesPerWrite = 100;
   private Bottleneck bottleneck = Bottleneck.LINK;
 
   @Test
@@ -53,6 +54,36 @@ class LagForecasterTest {
     observeSeconds(1, State.FULLSYNC, new Backlog(1, 0, false));
     assertThat(observeSeconds(2, State.FULLSYNC, new Backlog(0.99, 0, false)))
         .isEqualTo(new Diagnosis(LagCause.LINK_FULL, 100.0, 8.0, 20.0, null));
+  }
+
+  @Test
+  void requiredBandwidthDoesNotRiseWhenAnOverflowWithholdsTheCheapWrites() {
+    writesPerSecond = 25_000;
+    var backlog = new Backlog(0, 100_000, true);
+    observeSeconds(1, State.STREAMING, backlog);
+    assertThat(observeSeconds(2, State.STREAMING, backlog).requiredLinkMbps()).isEqualTo(20);
+
+    streamedPerSecond = 5000;
+    bytesPerWrite = 200;
+    for (int count = 0; count < 10; count++) {
+      assertThat(observeSeconds(5, State.FULLSYNC, new Backlog(1, 0, false)).requiredLinkMbps())
+          .isEqualTo(20);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ENCODER, SOURCE_SLOW", "NONE, SINK_SLOW"})
+  void blamesAMachineAfterAnOutageOnlyOnceTheLagStopsFalling(Bottleneck busy, LagCause expected) {
+    bottleneck = busy;
+    var backlog = new Backlog(0, 100, true);
+    observeSeconds(1, State.DISCONNECTED, backlog);
+    assertThat(observeSeconds(1, State.STREAMING, backlog).lagCause())
+        .isEqualTo(LagCause.CATCHING_UP);
+    lagMillis -= 10_000;
+    assertThat(observeSeconds(20, State.STREAMING, backlog).lagCause())
+        .isEqualTo(LagCause.CATCHING_UP);
+    lagMillis += 1000;
+    assertThat(observeSeconds(20, State.STREAMING, backlog).lagCause()).isEqualTo(expected);
   }
 
   @Test
@@ -113,7 +144,7 @@ class LagForecasterTest {
     traffic =
         new TrafficTotals(
             traffic.frameBytes() + seconds * 1_000_000,
-            traffic.streamBytes() + streamedCount * 100,
+            traffic.streamBytes() + streamedCount * bytesPerWrite,
             traffic.streamStatementCount() + streamedCount,
             bottleneck);
     var links = new Links(3, connected ? null : LinkFailure.Kind.UNREACHABLE, traffic);
