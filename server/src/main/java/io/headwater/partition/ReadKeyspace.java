@@ -21,6 +21,9 @@ final class ReadKeyspace implements Keyspace {
   /** A scan cursor is this many leading bits of a key hash, so it is valid on every replica. */
   private static final int CURSOR_BITS = 32;
 
+  /** Bounds the time of one scan call, like a page of as many keys. */
+  private static final int MAX_SKIPPED_TOMBSTONES = 4096;
+
   private final PartitionView view;
   private final RemovedKeys removedKeys;
   private final byte @Nullable [] cachedRecord;
@@ -112,6 +115,12 @@ final class ReadKeyspace implements Keyspace {
   }
 
   @Override
+  public long getExpiryMillis(Key key) {
+    KeyMetadata metadata = readMetadata(key);
+    return metadata == null ? Records.NO_EXPIRY : metadata.expiryMillis();
+  }
+
+  @Override
   public Version getChangeToken(Key key) {
     KeyMetadata metadata = readMetadata(key);
     return metadata == null ? state.position() : metadata.version();
@@ -165,6 +174,7 @@ final class ReadKeyspace implements Keyspace {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private int visitedCount;
+          private int tombstoneCount;
           private long lastPrefix = -1;
           private long nextCursor;
 
@@ -174,14 +184,20 @@ final class ReadKeyspace implements Keyspace {
             if (prefix < cursor) {
               return true;
             }
-            if (visitedCount >= Math.max(1, minimumCount) && prefix != lastPrefix) {
+            if ((visitedCount >= Math.max(1, minimumCount)
+                    || tombstoneCount >= MAX_SKIPPED_TOMBSTONES)
+                && prefix != lastPrefix) {
               nextCursor = prefix;
               return false;
             }
             lastPrefix = prefix;
-            visitedCount++;
-            if (!metadata.isTombstone() && !isQuarantined(key)) {
-              visitor.accept(key);
+            if (metadata.isTombstone()) {
+              tombstoneCount++;
+            } else {
+              visitedCount++;
+              if (!isQuarantined(key)) {
+                visitor.accept(key);
+              }
             }
             return true;
           }

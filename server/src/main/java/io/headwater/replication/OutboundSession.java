@@ -185,8 +185,7 @@ final class OutboundSession {
           requirePhase(fullsync, message).receiveReply(message, packet.statements());
       case SinkMessage.Restore restore ->
           sink.getLostWriteReceiver()
-              .applyGroups(
-                  sink.isAcceptingWrites(), restore, packet.statements(), this::sendRestoreReply);
+              .applyGroups(restore, packet.statements(), this::sendRestoreReply);
     }
   }
 

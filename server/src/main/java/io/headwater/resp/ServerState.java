@@ -10,11 +10,16 @@ import io.headwater.config.ClientLimits;
 import io.headwater.forwarding.CrossSiteService;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.Scheduler;
 import io.headwater.script.ScriptCache;
 import io.headwater.script.ScriptEngine;
 import io.headwater.security.NodeSecurity;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +33,8 @@ final class ServerState {
   final ScanScope scanScope;
   final MessageBroker broker;
   final KeyWaiters keyWaiters = new KeyWaiters();
+  final SiteWaits siteWaits;
+  final ExpirySampler expirySampler;
   final SlowLog slowLog = new SlowLog();
   final ClientLimits limits;
   final @Nullable NodeSecurity security;
@@ -36,6 +43,17 @@ final class ServerState {
   final ScriptCache scriptCache = new ScriptCache();
   final ScriptEngine scriptEngine = new ScriptEngine();
   final KeylessScriptRunner keylessScriptRunner = new KeylessScriptRunner();
+
+  /** Hashes the keys of large requests. Each connection has at most one in the queue. */
+  final ThreadPoolExecutor keyExecutor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("request-keys").daemon().factory());
+
   final AtomicLong readAheadBytes = new AtomicLong();
   final AtomicLong lastSessionId = new AtomicLong();
   final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -49,7 +67,12 @@ final class ServerState {
       Supplier<Topology> topology,
       ClientLimits limits,
       @Nullable NodeSecurity security,
-      ClientMetrics metrics) {
+      ClientMetrics metrics,
+      Scheduler scheduler,
+      Clock clock) {
+    siteWaits =
+        new SiteWaits(crossSite, () -> topology.get().partitions().size(), scheduler, clock);
+    expirySampler = new ExpirySampler(service, scheduler, clock);
     this.service = service;
     this.crossSite = crossSite;
     this.topology = topology;

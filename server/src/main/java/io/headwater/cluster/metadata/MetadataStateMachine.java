@@ -73,7 +73,7 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyEntries(List<Entry> entries) {
+  public int applyEntries(List<Entry> entries) {
 
     for (Entry entry : entries) {
       position = entry.position();
@@ -97,6 +97,7 @@ final class MetadataStateMachine implements StateMachine {
       }
     }
     store.beginBatch().commit(encodeHeader());
+    return entries.size();
   }
 
   @Override

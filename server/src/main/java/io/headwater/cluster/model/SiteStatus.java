@@ -88,7 +88,9 @@ public record SiteStatus(
     CONNECTION_REFUSED,
     HANDSHAKE_REFUSED,
     /** A node of the sink has a full disk, or cannot write for another reason. */
-    SINK_DISK_FULL
+    SINK_DISK_FULL,
+    /** The stream replays a backlog: it has just resumed, or the lag falls. */
+    CATCHING_UP
   }
 
   /**
@@ -152,8 +154,7 @@ public record SiteStatus(
    * @param pendingScrubCount replicas that the running tree rebuild has not finished
    * @param queueBytes what its replicas count toward {@code replication.queue_max_bytes}
    * @param writeFailure why the node cannot apply writes, or null
-   * @param corruptFile this and the next three are those of {@link
-   *     io.headwater.storage.StoreStatus}
+   * @param corruptFile this and the next four are those of {@link io.headwater.storage.StoreStatus}
    * @param outages the node's replicas that know no leader
    */
   public record NodeReport(
@@ -168,6 +169,7 @@ public record SiteStatus(
       boolean corruptFile,
       long storeBytes,
       long compactionDebtBytes,
+      double compactionPressure,
       double writeStallSeconds,
       long metadataRevision,
       List<Outage> outages,

@@ -82,12 +82,12 @@ public final class LostWriteReceiver {
    * durable.
    */
   public void applyGroups(
-      boolean acceptingWrites,
       SinkMessage.Restore restore,
       List<Statement> statements,
       Consumer<SourceMessage.RestoreReply> reply) {
     BitSet appliedGroups = new BitSet();
-    if (!acceptingWrites || context.getReplica().getContext().diskFull().getAsBoolean()) {
+    if (context.leader().getWriteFailure() != null
+        || context.getReplica().getContext().diskFull().getAsBoolean()) {
       reply.accept(new SourceMessage.RestoreReply(false, appliedGroups, Version.ZERO));
       return;
     }

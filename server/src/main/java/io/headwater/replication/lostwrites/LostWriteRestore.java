@@ -129,9 +129,7 @@ public final class LostWriteRestore {
   public void attachLocalSource(
       LostWriteReceiver receiver, BooleanSupplier acceptingWrites, SessionScope scope) {
     attachSender(
-        (restore, statements) ->
-            receiver.applyGroups(
-                acceptingWrites.getAsBoolean(), restore, statements, this::receiveReply),
+        (restore, statements) -> receiver.applyGroups(restore, statements, this::receiveReply),
         scope);
   }
 

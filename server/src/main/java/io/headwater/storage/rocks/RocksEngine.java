@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.EmptyView;
@@ -50,6 +51,7 @@ final class RocksEngine implements Engine {
   private final Object lifecycleLock = new Object();
 
   private final RocksRedoLog redoLog;
+  private final WriteThrottle throttle = new WriteThrottle();
   private final List<Runnable> flushCallbacks = new ArrayList<>();
 
   /** Replaced databases, until their last snapshot or cursor is closed. */
@@ -179,6 +181,22 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void throttleCommit(long byteCount) {
+    long delayNanos = throttle.chargeBytes(byteCount);
+    if (delayNanos > 0) {
+      provider.stallWriter(delayNanos);
+    }
+  }
+
+  /** Adapts the throttle to the current backlog, and returns that. One thread calls this. */
+  CompactionBacklog updateThrottle() {
+    CompactionBacklog backlog = readDatabase(RocksDatabase::measureBacklog, CompactionBacklog.NONE);
+    // Without compactions, slower writes would not shorten the backlog.
+    throttle.setPressure(readDatabase(RocksDatabase::isCompacting, false) ? backlog.pressure() : 0);
+    return backlog;
+  }
+
+  @Override
   public synchronized void flush(Runnable callback) {
     flushCallbacks.add(callback);
     scheduleFlush();
@@ -294,6 +312,14 @@ final class RocksEngine implements Engine {
     }
   }
 
+  /** Closes the file of an unfinished import after its queued chunks, without waiting for them. */
+  private void cancelImport() {
+    if (importer != null) {
+      provider.getImportExecutor().execute(importer::cancelImport);
+      importer = null;
+    }
+  }
+
   /** Imported files include the sender's overwritten rows, whose space later imports may need. */
   void compactImport() {
     if (uncompactedImport) {
@@ -381,6 +407,7 @@ final class RocksEngine implements Engine {
   void close() {
     restoreArea.cancelImport();
     synchronized (lifecycleLock) {
+      cancelImport();
       runFlush();
       synchronized (this) {
         closed = true;
@@ -442,7 +469,7 @@ final class RocksEngine implements Engine {
   /** With {@code retainCopy}, the files remain until an import has proved another copy intact. */
   private boolean tryClear(boolean retainCopy) {
     synchronized (lifecycleLock) {
-      importer = null;
+      cancelImport();
       try {
         stopBackgroundWork();
         RocksDatabase current = database;
@@ -550,7 +577,7 @@ final class RocksEngine implements Engine {
     try {
       opened = provider.openDatabase(generation, mode);
       // RocksDB does not sync the parent of a directory that it creates.
-      RocksFiles.runOnDirectory(generation, () -> RocksFiles.syncPath(directory.getPath()));
+      RocksFiles.runOnDirectory(generation, () -> DurableFiles.syncDirectory(directory.getPath()));
       if (replay) {
         replayBatches(opened);
       }
