@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Keeps a replica on remounted disks from answering with older values than this node has served
  * from their replacement. It answers again once it has caught up with a source whose epoch is not
- * below the one that this node has served.
+ * below the one that this node has served, or once an operator has forced its promotion.
  */
 final class IncarnationGuard implements ServingGuard {
   private final int partition;
@@ -58,12 +58,22 @@ final class IncarnationGuard implements ServingGuard {
    */
   private boolean hasCaughtUp(ReplicationState state) {
     long servedEpoch = served.getEpoch(partition);
-    return (state.sink.completeThroughMillis > startMillis
+    return isPromotedSinceStart(state)
+        || (state.sink.completeThroughMillis > startMillis
             && state.history.getLastEpoch() >= servedEpoch)
         || (state.epoch != initialEpoch
             && Epochs.getNumber(state.epoch) > Epochs.getNumber(servedEpoch)
             && state.takeover.isOwnEpoch(state.epoch)
             && state.source.sinks.values().stream()
                 .anyMatch(sink -> sink.completeThroughMillis > startMillis));
+  }
+
+  /** A replica that this guard withholds answers as a learner, so its promotion needs force. */
+  private boolean isPromotedSinceStart(ReplicationState state) {
+    return state.takeover.isOwnEpoch(state.epoch)
+        && state.history.getLastEpoch() == state.epoch
+        && state.history.periods().stream()
+            .anyMatch(
+                period -> period.epoch() == state.epoch && period.startMillis() > startMillis);
   }
 }

@@ -27,7 +27,7 @@ class DataLossTest {
 
     assertThat(tryRead("b-1", "old")).isEqualTo(Failure.LOADING);
     assertOutage("b-1", "first fullsync");
-    assertThatThrownBy(() -> promoteSite("b-1")).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> promoteSite("b-1")).hasMessageContaining("has all of its data");
     assertThatThrownBy(() -> createSite("b-1", true)).hasMessageContaining("is a sink");
     deployment.network.healAll();
     deployment.waitUntilReady();
@@ -123,7 +123,7 @@ class DataLossTest {
     deployment.siteMarkers.clear();
     deployment.cutSite("c");
     wipeNodes("b-1");
-    deployment.waitUntilReady();
+    deployment.waitForStatus("b-1", status -> status.keyCount() == 0 && status.waiting() != null);
     deployment.simulator.runFor(SETTLING_TIME);
     deployment.network.healAll();
     deployment.waitUntilStreaming("a-1");

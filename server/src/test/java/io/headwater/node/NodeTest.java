@@ -11,7 +11,6 @@ import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.runtime.Release;
-import io.headwater.testing.ExpectedFailure;
 import io.headwater.transport.LoopbackAddresses;
 import io.headwater.wal.MappedHighWaterMark;
 import java.io.File;
@@ -69,7 +68,7 @@ class NodeTest {
   }
 
   @Test
-  void secondUpgradeFromTheFirstReleaseServes() throws IOException {
+  void secondUpgradeFromTheFirstReleaseServesAfterAForcedPromotion() throws IOException {
     startReadyNode().close();
     // All groups of 0.1.0 have one incarnation, so after a restore the marker lists it as replaced.
     Path markerFile = directory.resolve("a-1/a.a-1.served");
@@ -91,16 +90,24 @@ class NodeTest {
 
     Node upgraded = startNode("a-1");
 
-    String status =
-        await()
-            .atMost(TIMEOUT)
-            .ignoreExceptions()
-            .until(
-                () -> upgraded.getCore().getOperations().getStatus().join(),
-                current -> current.acceptingWrites() || current.toString().contains("former disks"))
-            .toString();
-    ExpectedFailure.assertStillFails(
-        370, "former disks", () -> assertThat(status).doesNotContain("former disks"));
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                upgraded
+                    .getCore()
+                    .getOperations()
+                    .getStatus()
+                    .join()
+                    .toString()
+                    .contains("former disks"));
+
+    upgraded.getCore().getOperations().forcePromotion(false, 0).join();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> upgraded.getCore().getOperations().getStatus().join().acceptingWrites());
   }
 
   @Test

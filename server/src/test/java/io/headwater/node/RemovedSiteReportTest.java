@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport.RemovedSite;
 import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,8 +24,7 @@ final class RemovedSiteReportTest {
     script.waitUntilStreaming("d");
 
     assertThat(listRemovedSites("d")).isEmpty();
-    // Site c keeps its own entry for site a until a mark shows that all sinks have confirmed the
-    // epoch.
+
     script.runForSeconds(3);
     switchSource("d", "b");
     assertThat(listRemovedSites("b")).isEmpty();
@@ -42,21 +40,15 @@ final class RemovedSiteReportTest {
     script.deployment.startNode("c-1");
     script.waitUntilStreaming("d");
 
-    ExpectedFailure.assertStillFails(
-        442,
-        "unfencedRemovedSites",
-        () -> assertThat(listRemovedSites("d")).as("unfencedRemovedSites").isEmpty());
+    assertThat(listRemovedSites("d")).isEmpty();
   }
 
   @Test
-  void listsASiteThatWasRemovedBeforeItAnsweredTheSecondSwitchover() {
-    script.deployment.crashNode("c-1");
-    switchSource("a", "b");
+  void listsASourceThatWasRemovedBeforeItWasFenced() {
     script.deployment.crashNode("a-1");
+    script.deployment.awaitResult(script.deployment.getOperations("b-1").promoteSite(false, 0));
     switchSource("b", "d");
     script.removeSink("d", "a");
-
-    script.deployment.startNode("c-1");
     script.waitUntilStreaming("d");
 
     assertThat(listRemovedSites("d")).extracting(RemovedSite::site).containsExactly("a");

@@ -87,7 +87,7 @@ class RoleChangeTest {
   }
 
   @Test
-  void newSourceAdoptsPurgedDeletesThatExceedOneLogEntry() {
+  void newSourceCopiesPurgedDeletesThatExceedOneLogEntry() {
     var deployment =
         new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, "tombstone_max_bytes = \"1MiB\"");
     deployment.waitUntilReady();
@@ -120,7 +120,7 @@ class RoleChangeTest {
     assertThatThrownBy(() -> promoteSite(deployment, "a-1", false, 0))
         .hasMessageContaining("already the source");
     assertThatThrownBy(() -> promoteSite(deployment, "b-1", false, 0))
-        .hasMessageContaining("6 of 6 partitions of b have never completed a fullsync");
+        .hasMessageContaining("neither b nor a site that may supply it has all of its data");
   }
 
   @Test
@@ -142,8 +142,8 @@ class RoleChangeTest {
     var deployment = CoreDeployment.startThreeSites(seed);
     deployment.cutSite("a");
     deployment.cutSite("b");
-    promoteSite(deployment, "b-1", false, 0);
-    promoteSite(deployment, "c-1", false, 0);
+    deployment.awaitResult(deployment.getOperations("b-1").forcePromotion(false, 0));
+    deployment.awaitResult(deployment.getOperations("c-1").forcePromotion(false, 0));
 
     var promotion = deployment.getOperations("b-1").forcePromotion(false, 2);
     assertThat(deployment.awaitResult(promotion).epoch()).isEqualTo(3);
@@ -153,10 +153,10 @@ class RoleChangeTest {
     assertThat(deployment.getStatus("c-1").source()).isEqualTo("b");
   }
 
-  /** With four sites, each of two promotions without an order can have a sink. */
+  /** With four sites, each of two forced promotions can have a sink. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
-  void twoFollowedSourcesMergeWhatTheirSinksHaveShown(long seed) {
+  void oneOfTwoFollowedSourcesWinsAndTheOtherHalfListsItsWrites(long seed) {
     var deployment = new CoreDeployment(seed, List.of("a", "b", "c", "d"), 1, 2);
     deployment.waitUntilReady();
     deployment.waitUntilStreaming("a-1");
@@ -165,7 +165,7 @@ class RoleChangeTest {
     deployment.simulator.runFor(Duration.ofSeconds(1));
     deployment.network.partition(List.of("a-1", "b-1"), List.of("c-1", "d-1"));
     for (String source : sources) {
-      promoteSite(deployment, source, false, 0);
+      deployment.awaitResult(deployment.getOperations(source).forcePromotion(false, 0));
       deployment.writeKey(source, "written:" + source);
       deployment.deleteKey(source, "deleted:" + source);
     }
@@ -174,12 +174,20 @@ class RoleChangeTest {
     deployment.network.healAll();
     deployment.simulator.runFor(Duration.ofSeconds(10));
 
-    deployment.waitUntilStreaming(deployment.getStatus("a-1").source() + "-1");
+    String winner = deployment.getStatus("a-1").source() + "-1";
+    String loser = winner.equals("b-1") ? "c-1" : "b-1";
+    String losersSink = winner.equals("b-1") ? "d-1" : "a-1";
+    assertThat(deployment.waitUntilStreaming(winner).promotion().revocable()).isFalse();
     for (String node : deployment.hosts.keySet()) {
-      assertThat(sources)
-          .allMatch(source -> deployment.hasKey(node, "written:" + source))
-          .noneMatch(source -> deployment.hasKey(node, "deleted:" + source));
+      assertThat(deployment.hasKey(node, "written:" + winner)).isTrue();
+      assertThat(deployment.hasKey(node, "deleted:" + winner)).isFalse();
     }
+    for (String node : List.of(loser, losersSink)) {
+      assertThat(listLostKeys(deployment, node))
+          .containsExactlyInAnyOrder("written:" + loser, "deleted:" + loser);
+    }
+    assertThat(deployment.getStatus(losersSink).unresolvedWrites().quarantinedKeyCount())
+        .isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -299,7 +307,7 @@ class RoleChangeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 3})
-  void resetOfARecreatedSourceListsItsWrites(long seed) {
+  void resetOfARecreatedSourceReplacesItsWrites(long seed) {
     var deployment = CoreDeployment.startThreeSites(seed);
     deployment.writeKey("a-1", "old");
     deployment.writeKey("a-1", "both");
@@ -319,14 +327,15 @@ class RoleChangeTest {
     deployment.waitUntilStreaming("b-1");
     assertThat(deployment.hasKey("a-1", "old")).isTrue();
     assertThat(deployment.hasKey("a-1", "new")).isFalse();
-    assertThat(listLostKeys(deployment, "a-1")).containsExactlyInAnyOrder("new", "both");
+    assertThat(listLostKeys(deployment, "a-1")).isEmpty();
   }
 
-  /** Returns once a-1 is draining toward b, which cannot confirm the last write. */
+  /** Returns once a-1 is draining toward b, which cannot confirm the drain. */
   private static CompletableFuture<?> startBlockedSwitchover(CoreDeployment deployment) {
-    deployment.cutSite("b");
-    deployment.writeKey("a-1", "pending");
     var switchover = deployment.getOperations("a-1").switchSource("b", DRAIN_TIMEOUT);
+    deployment.simulator.runUntil(
+        () -> deployment.getStatus("a-1").draining(), CoreDeployment.TIMEOUT);
+    deployment.cutSite("b");
     deployment.waitForStatus("a-2", status -> status.draining() && !status.acceptingWrites());
     return switchover;
   }

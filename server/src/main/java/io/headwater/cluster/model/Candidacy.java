@@ -25,8 +25,8 @@ public record Candidacy(
     HANDOVER,
     /** There is no source, or it does not answer. */
     FAILOVER,
-    /** The source has lost data, but may still stream its other partitions. */
-    SOURCE_RECOVERY,
+    /** Like {@link #FAILOVER}, but a source that still streams is replaced too. */
+    REPLACEMENT,
     /** The candidate holds a backup, and needs the answers of {@code expectedSites}. */
     RESTORE,
     /** Any source is replaced, and any site may be missing. */

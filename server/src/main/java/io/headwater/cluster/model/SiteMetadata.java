@@ -213,7 +213,7 @@ public record SiteMetadata(
     SiteMetadata result =
         withEpochs(epochs.promiseEpoch(record)).withDrain(null).withWaitCause(null);
     if (!record.sourceSite().equals(sourceSite())) {
-      result = result.withSinks(List.of()).withVoterState(VoterState.create(voterState.voter()));
+      result = result.withSinks(List.of()).withVoterState(voterState.changeSource());
     }
     boolean keepsReport =
         promotion != null && promotion.isFinal() && findSite(record.sourceSite()) != null;

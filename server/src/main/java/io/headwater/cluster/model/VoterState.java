@@ -6,19 +6,33 @@ import org.jspecify.annotations.Nullable;
  * Whether this site counts toward majorities. Each partition also knows whether it is a learner.
  *
  * @param voter false from the site's creation or reset until its admission
+ * @param resetAccepted whether it is a learner because of a reset, so that an operator has accepted
+ *     the loss of what it has served. That holds for a later source too.
  * @param resetId the last reset that the current source has ordered for this site, or 0
  * @param waitCause why the source has last refused to admit the site or one of its partitions
  */
-public record VoterState(boolean voter, long resetId, @Nullable WaitCause waitCause) {
+public record VoterState(
+    boolean voter, boolean resetAccepted, long resetId, @Nullable WaitCause waitCause) {
   public static VoterState create(boolean voter) {
-    return new VoterState(voter, 0, null);
+    return new VoterState(voter, /* resetAccepted= */ false, 0, null);
+  }
+
+  /**
+   * Returns the state of a site that starts to follow anew; {@code resetId} is 0 without a reset.
+   */
+  public static VoterState createLearner(long resetId) {
+    return new VoterState(/* voter= */ false, /* resetAccepted= */ resetId != 0, resetId, null);
   }
 
   public VoterState markVoter() {
-    return new VoterState(true, resetId, null);
+    return new VoterState(/* voter= */ true, /* resetAccepted= */ false, resetId, null);
   }
 
   public VoterState withWaitCause(@Nullable WaitCause value) {
-    return new VoterState(voter, resetId, value);
+    return new VoterState(voter, resetAccepted, resetId, value);
+  }
+
+  VoterState changeSource() {
+    return new VoterState(voter, resetAccepted, 0, null);
   }
 }

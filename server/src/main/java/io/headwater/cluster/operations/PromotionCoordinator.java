@@ -63,7 +63,19 @@ final class PromotionCoordinator {
     return pollDocument(
             document -> options.dryRun() || !isCandidate(document) || needsOperator(document),
             HANDOVER_TIMEOUT)
-        .thenCompose(this::startPromotion);
+        .thenCompose(
+            document ->
+                options.force() && document.epochs().isSource()
+                    ? context
+                        .collector()
+                        .getTakeoverStatuses()
+                        .thenCompose(
+                            results ->
+                                startPromotion(
+                                    document,
+                                    results.requireAll().stream()
+                                        .anyMatch(TakeoverStatus::learner)))
+                    : startPromotion(document, /* admitsLearner= */ false));
   }
 
   /**
@@ -87,9 +99,14 @@ final class PromotionCoordinator {
             });
   }
 
-  private CompletableFuture<PromotionReport> startPromotion(SiteMetadata document) {
+  /**
+   * @param admitsLearner whether this source is promoted again, because a partition has lost its
+   *     data
+   */
+  private CompletableFuture<PromotionReport> startPromotion(
+      SiteMetadata document, boolean admitsLearner) {
     boolean exceedsOption = Epochs.getNumber(document.epoch()) > options.aboveEpoch();
-    if (document.epochs().isSource() && exceedsOption) {
+    if (document.epochs().isSource() && exceedsOption && !admitsLearner) {
       if (Epochs.getNumber(document.epochs().sourceSinceEpoch()) <= 1 && !options.restore()) {
         throw new OperationException(REFUSED, context.getSiteName() + " is already the source");
       }
@@ -144,7 +161,7 @@ final class PromotionCoordinator {
     boolean answers = lostData || drainResult == DrainResult.NOT_SOURCE;
     return planner
         .planCandidacy(
-            lostData ? Kind.SOURCE_RECOVERY : Kind.FAILOVER,
+            lostData ? Kind.REPLACEMENT : Kind.FAILOVER,
             answers ? null : source,
             /* checksSource= */ !lostData)
         .thenCompose(plan -> runCandidacy(plan, plan.candidacy()));

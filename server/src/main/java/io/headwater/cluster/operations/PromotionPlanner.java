@@ -92,7 +92,10 @@ final class PromotionPlanner {
         .thenApply(
             plan ->
                 plan.orElseThrow(
-                    () -> new OperationException(UNAVAILABLE, candidate + " does not answer")));
+                    () ->
+                        new OperationException(
+                            UNAVAILABLE,
+                            candidate + " does not answer; the switchover was cancelled")));
   }
 
   /** Returns {@code candidacy} for the drain {@code drainId} of the source's {@code epoch}. */
@@ -253,11 +256,18 @@ final class PromotionPlanner {
                   + ". Restore the link to that source and repeat the command, or add --force to replace it and lose the writes that `promote --dry-run` reports",
               /* lacksSites= */ true);
     }
+    // If all needed sites take part, --force loses nothing that a sink has served.
+    Kind neededKind =
+        kind == Kind.FORCED
+                && !options.restore()
+                && quorum.findRefusal(epoch, Kind.REPLACEMENT, List.of()) == null
+            ? Kind.REPLACEMENT
+            : kind;
     List<EpochRecord> activeEpochs = quorum.listActiveEpochs();
     var candidacy =
         new Candidacy(
-            createRecord(epoch, kind),
-            kind,
+            createRecord(epoch, neededKind),
+            neededKind,
             activeEpochs.isEmpty() ? Epochs.NONE : activeEpochs.getLast().epoch(),
             0,
             quorum.listAnsweringSites(),

@@ -5,11 +5,13 @@ import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SinkSettings.Approval;
 import io.headwater.cluster.model.SinkSettings.EpochOverride;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.sites.SiteReport;
 import io.headwater.cluster.status.StatusAggregator;
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import java.util.List;
@@ -68,6 +70,12 @@ record SinkReset(
       throw new OperationException(
           REFUSED, "%s is not the source of an epoch yet".formatted(document.sourceSite()));
     }
+    if (!force && mayHoldUnlistedWrites(document)) {
+      throw new OperationException(
+          REFUSED,
+          "%s has not been repaired since the last promotion or its addition, so it may hold writes that are not listed yet; let it catch up, or add --force to discard them"
+              .formatted(sink));
+    }
     var override =
         new EpochOverride(
             Math.max(document.epoch(), report == null ? Epochs.NONE : report.getHighestEpoch()),
@@ -76,5 +84,17 @@ record SinkReset(
         .updateSinkSettings(sink, settings -> settings.withEpochOverride(override))
         .withMembership(
             document.membership().updateSite(sink, site -> site.withReconciledEpoch(Epochs.NONE)));
+  }
+
+  /** A sink that the source refuses never lists its writes, so waiting would not help. */
+  private boolean mayHoldUnlistedWrites(SiteMetadata document) {
+    SiteMember member = document.membership().findSite(sink);
+    return report != null
+        && !report.hasLearner()
+        && !report.epochs().isForeignTo(document.epochs())
+        && report.getPromise() <= document.epoch()
+        && (member == null || member.reconciledEpoch() < document.epochs().sourceSinceEpoch())
+        && partitions.stream()
+            .noneMatch(status -> status.loadingCause() == LoadingCause.BEHIND_SINK);
   }
 }

@@ -132,7 +132,7 @@ final class LearnerAdmission {
         .thenCompose(
             document ->
                 queries.collectReports(
-                    hasServedNothing(document, learner)
+                    needsNoConfirmation(document, learner)
                         ? List.of()
                         : listOtherMembers(document, learner)))
         .thenCompose(
@@ -179,7 +179,7 @@ final class LearnerAdmission {
       return new WaitCause(
           "%s is a learner, and waits for the current epoch of its source".formatted(name), null);
     }
-    if (hasServedNothing(document, learner)) {
+    if (needsNoConfirmation(document, learner)) {
       return null;
     }
 
@@ -200,12 +200,24 @@ final class LearnerAdmission {
               .formatted(name, forceCause),
           WaitCause.Command.SINK_RESET_FORCE);
     }
-    return approval != Approval.NONE || isReconciled(document, member)
+    return approval != Approval.NONE
+            || learner.voterState().resetAccepted()
+            || isReconciled(document, member)
         ? null
         : new WaitCause(
             "%s is a learner, and may have served values that the source lacks, because it has not been an exact copy since a forced promotion, a restore or a change of the members. To accept that, run `sink reset %1$s --yes` at the source"
                 .formatted(name),
             WaitCause.Command.SINK_RESET);
+  }
+
+  /** A site that was reset has kept its promise, and the operator has accepted its loss. */
+  private static boolean needsNoConfirmation(SiteMetadata document, SiteReport learner) {
+    SiteMember member = document.membership().findSite(learner.site());
+
+    return hasServedNothing(document, learner)
+        || (member != null
+            && member.incarnation() == learner.incarnation()
+            && learner.voterState().resetAccepted());
   }
 
   /** That also holds for a site whose admission in this epoch has not reached it. */

@@ -23,7 +23,12 @@ public record PromiseRules(String localSite) {
 
   /** Promises {@code epoch}, which a partition has heard of from a member. */
   public SiteMetadata observeEpoch(SiteMetadata document, long epoch, String sourceSite) {
-    return document.membership().isMember(sourceSite) && !document.epochs().isWithdrawn(epoch)
+    // Without a promise, the site has lost its metadata, and the epoch is its partitions' own.
+    boolean accepted =
+        document.membership().isMember(sourceSite)
+            && (document.epoch() == Epochs.NONE
+                || !namesLostIncarnation(document, epoch, sourceSite));
+    return accepted && !document.epochs().isWithdrawn(epoch)
         ? followEpoch(document, EpochRecord.create(epoch, sourceSite, 0, /* forced= */ false))
         : document;
   }
@@ -49,18 +54,12 @@ public record PromiseRules(String localSite) {
             .filter(record -> !known.isWithdrawn(record.epoch()))
             .findFirst()
             .orElse(null);
-    if (highest == null || !acceptsSite(result, report, highest.sourceSite())) {
+    if (highest == null
+        || !acceptsEpoch(result, report, highest)
+        || namesLostIncarnation(result, highest.epoch(), highest.sourceSite())) {
       return result;
     }
 
-    // An empty site that is still named as the source stays empty, so that it can be restored.
-    boolean namesEmptySite =
-        document.epoch() == Epochs.NONE
-            && highest.sourceSite().equals(localSite)
-            && !known.hasCandidacy(highest.epoch());
-    if (namesEmptySite) {
-      return result;
-    }
     result = mergeRecords(followEpoch(result, highest), report);
     if (document.epoch() == Epochs.NONE) {
       result = result.withEpochs(result.epochs().withRootEpoch(reported.rootEpoch()));
@@ -205,8 +204,28 @@ public record PromiseRules(String localSite) {
                 null,
                 List.of()))
         .withMembership(report.membership())
-        .withVoterState(new VoterState(false, resetId, null))
+        .withVoterState(VoterState.createLearner(resetId))
         .withPromotion(null);
+  }
+
+  /**
+   * A majority that has promised an epoch shows that no majority had stored the removal of its
+   * candidate.
+   */
+  private boolean acceptsEpoch(SiteMetadata document, SiteReport report, EpochRecord record) {
+    return acceptsSite(document, report, record.sourceSite())
+        || (Epochs.hasMajorityLevel(record.epoch())
+            && !record.legacy()
+            && report.membership().isMember(record.sourceSite())
+            && report.membership().revision().epoch() >= record.epoch());
+  }
+
+  /** A learner does not become the source of an epoch that it has started on its former disks. */
+  private boolean namesLostIncarnation(SiteMetadata document, long epoch, String sourceSite) {
+    return sourceSite.equals(localSite)
+        && epoch > document.epoch()
+        && !document.voterState().voter()
+        && !document.epochs().hasCandidacy(epoch);
   }
 
   private boolean acceptsSite(SiteMetadata document, SiteReport report, String site) {

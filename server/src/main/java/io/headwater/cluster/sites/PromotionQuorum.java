@@ -246,7 +246,7 @@ public final class PromotionQuorum {
   private boolean needsMajority(Kind kind) {
     return switch (kind) {
       case HANDOVER, RAISE -> true;
-      case FAILOVER, SOURCE_RECOVERY -> membership.listMembers().size() > 2;
+      case FAILOVER, REPLACEMENT -> membership.listMembers().size() > 2;
       case RESTORE, FORCED, FORCED_WITHOUT_DONORS -> false;
     };
   }

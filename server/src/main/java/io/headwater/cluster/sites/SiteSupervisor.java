@@ -116,8 +116,11 @@ public final class SiteSupervisor {
       return result;
     }
     var rules = new SourceRules(context.control(), List.copyOf(gossip.getReports().values()));
-    return rules.planRaise(
-        rules.updateMembership(result), context.control().hasPassed(reportDeadlineNanos));
+    result = rules.updateMembership(result);
+    // A source that lacks its data raises its epoch only for an operator's reset.
+    return summary.hasLearner() && SourceRules.getOverriddenEpoch(result) < result.epoch()
+        ? result
+        : rules.planRaise(result, context.control().hasPassed(reportDeadlineNanos));
   }
 
   /** Completes the metadata of an earlier release, or of a site that has lost only its metadata. */

@@ -65,13 +65,18 @@ final class ApparentSilenceTest {
   }
 
   @Test
-  void isolatedPromotionDoesNotDemoteASourceThatSendsALargeFrame() {
-    sites.isolateSite(sites.siteB);
-    sites.promoteSite(sites.siteB, 0);
+  void promotionDoesNotDemoteASourceThatSendsALargeFrameToTheOtherSink() {
+    sites.runForSeconds(4);
+    deployment.cutLink(sites.siteA, sites.siteB);
     occupyLink(sites.siteC);
 
+    var promotion = deployment.operator.promoteSite(sites.siteB, 0);
+    sites.waitUntil(promotion::isDone);
     deployment.network.healAll();
     sites.runForSeconds(6);
+
+    assertThat(promotion.exceptionNow())
+        .hasMessageContaining("still receives the stream of site-a");
 
     assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
   }

@@ -6,7 +6,6 @@ import io.headwater.command.PartitionScan;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -109,10 +108,8 @@ final class LateRequestTest {
     assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteA.name);
     sites.runForSeconds(10);
 
-    String source = sites.getStatus(sites.siteA).source();
-    ExpectedFailure.assertStillFails(
-        27, sites.siteB.name, () -> assertThat(source).isEqualTo(sites.siteA.name));
-    assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isTrue();
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+    assertThat(sites.getStatus(sites.siteA).epoch()).isOne();
   }
 
   /** Site B learns from site C, during its drain, that a reset has raised the source's epoch. */
@@ -121,6 +118,7 @@ final class LateRequestTest {
     sites.isolateSite(sites.siteB);
     assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
     sites.waitUntilPositionInEpoch(sites.siteC, 2);
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
     sites.isolateAllSites();
     sites.runForSeconds(5);
     deployment.packets.filter = (_, target, _, _) -> target.equals(sites.siteB);
@@ -148,14 +146,10 @@ final class LateRequestTest {
     sites.isolateAllSites();
     sites.runForSeconds(5);
 
-    sites.promoteSite(sites.siteB, 0);
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.runForSeconds(20);
 
-    String source = sites.getStatus(sites.siteC).source();
-    ExpectedFailure.assertStillFails(
-        320, "but was: \"site-a\"", () -> assertThat(source).isEqualTo(sites.siteB.name));
-    sites.forcePromotion(sites.siteB, 2);
+    assertThat(sites.promoteSite(sites.siteB, 0).epoch()).isEqualTo(3);
+
     sites.waitUntil(() -> sites.getStatus(sites.siteC).source().equals(sites.siteB.name));
   }
 

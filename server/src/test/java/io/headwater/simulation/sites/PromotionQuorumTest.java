@@ -262,6 +262,7 @@ final class PromotionQuorumTest {
 
   /** Returns a write of the first key that {@code sink} has served, and that site B lacks. */
   private int writeOnlyTo(Site sink) {
+    sites.runForSeconds(1);
     sites.isolateSite(sites.siteB);
     int write = sites.writeKey(sites.siteA, sites.getKey(0));
     sites.waitUntil(() -> sites.readKey(sink, sites.getKey(0)) == write);

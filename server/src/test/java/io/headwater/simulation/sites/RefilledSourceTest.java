@@ -34,7 +34,7 @@ final class RefilledSourceTest {
     sites.deployment.history.recordDataLoss(sites.siteB);
     sites.siteB.installNodes(sites.deployment);
     sites.deployment.startNodes();
-    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
+    sites.waitUntil(() -> sites.getKey(0).getRecord(sites.siteB) != null);
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.waitUntilEpochEntered(sites.siteA, 2);
   }
@@ -45,7 +45,8 @@ final class RefilledSourceTest {
     sites.runForSeconds(5);
     assertThat(sites.getStatus(sites.siteB).role()).isEqualTo(SiteStatus.Role.SINK);
 
-    assertPromotionKeepsShownWrite(sites.siteC);
+    assertThat(sites.promoteSite(sites.siteC, 0).drain()).isEqualTo(DrainResult.NOT_SOURCE);
+    assertSourceKeepsShownWrite(sites.siteC);
   }
 
   @Test
@@ -53,11 +54,11 @@ final class RefilledSourceTest {
     sites.deployment.network.healAll();
     sites.runForSeconds(5);
 
-    assertPromotionKeepsShownWrite(sites.siteB);
+    assertThat(sites.forcePromotion(sites.siteB, 0).epoch()).isEqualTo(3);
+    assertSourceKeepsShownWrite(sites.siteB);
   }
 
-  private void assertPromotionKeepsShownWrite(Site site) {
-    assertThat(sites.promoteSite(site, 0).drain()).isEqualTo(DrainResult.NOT_SOURCE);
+  private void assertSourceKeepsShownWrite(Site site) {
     sites.checkConvergence();
     assertThat(sites.getStatus(site).role()).isEqualTo(SiteStatus.Role.SOURCE);
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(shownWrite);

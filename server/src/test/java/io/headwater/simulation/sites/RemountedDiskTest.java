@@ -69,10 +69,10 @@ final class RemountedDiskTest {
   }
 
   @Test
-  void cannotBePromoted() {
+  void cannotBePromotedWithoutForce() {
     var promotion = sites.deployment.operator.promoteSite(sites.siteC, 0);
     sites.waitUntil(promotion::isDone);
 
-    assertThat(promotion.exceptionNow()).hasMessageContaining("have lost replicas");
+    assertThat(promotion.exceptionNow()).hasMessageContaining("is a learner");
   }
 }

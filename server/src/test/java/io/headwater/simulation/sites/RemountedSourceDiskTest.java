@@ -57,9 +57,10 @@ final class RemountedSourceDiskTest {
   void outdatedSinkDoesNotAdmitTheFormerDisks() {
     var formerDisks = crashBeforeFlushingAPromotion();
     sites.isolateSite(sites.siteB);
-    sites.promoteSite(sites.siteA, 0);
+    sites.forcePromotion(sites.siteA, 0);
     sites.runCommand(
-        sites.siteA, operations -> operations.getMembership().removeSink(sites.siteB.name));
+        sites.siteA,
+        operations -> operations.getMembership().removeSink(sites.siteB.name, /* force= */ true));
     refillAndRemount(sites.siteA, formerDisks);
 
     sites.connectOnly(sites.siteB, sites.siteC);
@@ -79,9 +80,10 @@ final class RemountedSourceDiskTest {
     var formerDisks = nodes.stream().map(SiteNode::copyData).toList();
     nodes.forEach(SiteNode::wipeData);
     sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteB, 0);
+    sites.forcePromotion(sites.siteB, 0);
     sites.runCommand(
-        sites.siteB, operations -> operations.getMembership().removeSink(sites.siteA.name));
+        sites.siteB,
+        operations -> operations.getMembership().removeSink(sites.siteA.name, /* force= */ true));
     int shownWrite = refillAndRemount(sites.siteB, formerDisks);
 
     sites.connectOnly(sites.siteA, sites.siteC);
@@ -118,6 +120,11 @@ final class RemountedSourceDiskTest {
     nodes.forEach(SiteNode::wipeData);
     sites.deployment.startNodes();
     int shownWrite = sites.writeKey(source, key);
+    sites.runForSeconds(10);
+    if (sites.getStatus(sites.siteC).waiting() != null) {
+      Operator operator = sites.deployment.operator;
+      assertThat(operator.awaitResult(operator.resetSink(source, sites.siteC))).isPresent();
+    }
     sites.waitUntil(() -> sites.readKey(sites.siteC, key) == shownWrite);
     nodes.forEach(SiteNode::losePower);
     nodes.forEach(node -> node.restoreData(formerDisks.get(node.nodeId)));

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Site B was promoted while it was cut off, and wrote two keys. Another source has since changed
- * both, and a sink has shown that. The seed decides which of two epochs with one number is higher.
+ * Site B was promoted by force while it was cut off, and wrote two keys. Another source has since
+ * changed both, and a sink has shown that.
  */
 @ParameterizedClass
 @MethodSource("listSeeds")
@@ -35,10 +35,10 @@ final class RivalEpochTest {
     sites.writeKey(sites.siteA, deletedKey);
     sites.runForSeconds(1);
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
+    sites.forcePromotion(sites.siteB, 0);
     overwrittenWrite = sites.writeKey(sites.siteB, overwrittenKey);
     deletedWrite = sites.writeKey(sites.siteB, deletedKey);
-    rivalWriteTime = sites.getWallTime(sites.siteC);
+    rivalWriteTime = sites.getWallTime(sites.siteB);
   }
 
   static LongStream listSeeds() {
@@ -53,9 +53,11 @@ final class RivalEpochTest {
   }
 
   @Test
-  void keepsTheFollowedSourceAgainstAHigherNumber() {
-    sites.promoteSite(sites.siteB, 4);
-    promoteSecondSite();
+  void keepsTheSourceOfAMajorityThatHasNeededNoForce() {
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(5);
+    assertThat(sites.promoteSite(sites.siteC, 0).revocable()).isFalse();
+    changeKeys(sites.siteC, sites.siteA);
 
     assertRivalLoses(sites.siteC);
   }
@@ -70,12 +72,15 @@ final class RivalEpochTest {
   }
 
   @Test
-  void keepsTheFirstSourceWhileASinkStreamsFromIt() {
+  void forcedPromotionReplacesTheFirstSourceAndItsSinkRefusesWhatItHasServed() {
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.runForSeconds(5);
     changeKeys(sites.siteA, sites.siteC);
 
-    assertRivalLoses(sites.siteA);
+    sites.deployment.network.healAll();
+    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+
+    assertRivalWins(sites.siteC);
   }
 
   @Test
@@ -101,24 +106,22 @@ final class RivalEpochTest {
   }
 
   @Test
-  void sinkRefusesTheRivalWhileItsSourceIsDown() {
+  void sinkDemotesTheRivalWhileItsSourceIsDown() {
     connectRivalToSinkWithoutSource();
 
-    assertThat(sites.getSinkProgress(sites.siteB, sites.siteA).cause())
-        .contains("promote --force --above-epoch 2");
+    assertThat(sites.getStatus(sites.siteB).source()).isEqualTo(sites.siteC.name);
     assertCurrentKeys(sites.siteA);
     assertRivalLoses(sites.siteC);
   }
 
   @Test
-  void forcedPromotionOverridesTheRefusal() {
+  void forcedPromotionAboveTheEpochIgnoresTheOtherSource() {
     connectRivalToSinkWithoutSource();
 
     int epochNumber = sites.forcePromotion(sites.siteB, 2).epoch();
     sites.waitUntilPositionInEpoch(sites.siteA, epochNumber);
 
-    sites.checkConvergence();
-    assertThat(sites.getStatus(sites.siteB).role()).isEqualTo(SiteStatus.Role.SOURCE);
+    assertRivalWins(sites.siteA);
   }
 
   @Test
@@ -134,9 +137,7 @@ final class RivalEpochTest {
     PacketFaults.Filter secondPartitionOfSource =
         (fromSite, _, partition, _) -> partition == 1 && fromSite.equals(sites.siteC.name);
     sites.deployment.packets.filter = secondPartitionOfSource;
-    sites.promoteSite(sites.siteC, 0);
-    sites.connectOnly(sites.siteA, sites.siteC);
-    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+    followSecondSite();
     exchangePacketsWith(secondPartitionOfSource);
     changeKeys(sites.siteC, sites.siteA);
 
@@ -145,7 +146,7 @@ final class RivalEpochTest {
 
   @Test
   void keepsTheFollowedSourceThroughCrashesDuringTheDecision() {
-    sites.promoteSite(sites.siteB, 2);
+    sites.forcePromotion(sites.siteB, 0);
     promoteSecondSite();
     sites.deployment.network.healAll();
 
@@ -159,21 +160,21 @@ final class RivalEpochTest {
   }
 
   @Test
-  void sinkRefusesARivalThatIsPromotedAgainBeforeItsRepair() {
+  void rivalThatIsPromotedAgainBeforeItsRepairCopiesTheLaterEpoch() {
     promoteSecondSite();
     sites.deployment.packets.filter =
-        (_, toSite, _, message) ->
-            toSite.equals(sites.siteB) && message instanceof SourceMessage.Start;
+        (fromSite, toSite, _, message) ->
+            fromSite.equals(sites.siteC.name)
+                && toSite.equals(sites.siteB)
+                && message instanceof SourceMessage.Start;
     sites.deployment.network.healAll();
     waitUntilRivalIsDemoted();
     sites.runForSeconds(2);
     sites.connectOnly(sites.siteA, sites.siteB);
 
     sites.promoteSite(sites.siteB, 0);
-    sites.runForSeconds(5);
 
-    assertCurrentKeys(sites.siteA);
-    assertRivalLoses(sites.siteC);
+    assertRivalLoses(sites.siteB);
   }
 
   @Test
@@ -194,28 +195,48 @@ final class RivalEpochTest {
     promoteSecondSite();
 
     PromotionReport provisional = sites.getStatus(sites.siteC).promotion();
-    assertThat(provisional.completeThrough()).isAfter(rivalWriteTime);
-    assertThat(provisional.lossWindow().start()).isBefore(rivalWriteTime);
-    assertThat(provisional.lossWindow().sourceFenced()).isFalse();
-
-    Instant healTime = sites.getWallTime(sites.siteC);
+    assertThat(provisional.unansweredSites()).containsExactly(sites.siteB.name);
+    Instant healTime = sites.getWallTime(sites.siteB);
     assertRivalLoses(sites.siteC);
-    PromotionReport.LossWindow window = sites.getStatus(sites.siteC).promotion().lossWindow();
+    PromotionReport.EpochWindow window =
+        sites.getStatus(sites.siteC).promotion().windows().stream()
+            .filter(candidate -> candidate.source().equals(sites.siteB.name))
+            .findAny()
+            .orElseThrow();
     assertThat(window.start()).isBefore(rivalWriteTime);
     assertThat(window.end()).isAfter(healTime);
-    assertThat(window.sourceFenced()).isTrue();
+    assertThat(window.closed()).isTrue();
   }
 
   /** Promotes site C, which site A then follows. */
   private void promoteSecondSite() {
-    sites.promoteSite(sites.siteC, 0);
-    sites.connectOnly(sites.siteA, sites.siteC);
-    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+    followSecondSite();
     changeKeys(sites.siteC, sites.siteA);
   }
 
+  /** Site A gives site C a majority. */
+  private void followSecondSite() {
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.forcePromotion(sites.siteC, 0);
+    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+  }
+
+  /** {@code sink} has served the other source's changes. */
+  private void assertRivalWins(Site sink) {
+    sites.waitUntil(() -> sites.getStatus(sink).unresolvedWrites().quarantinedKeyCount() == 2);
+
+    assertThat(sites.readKey(sites.siteB, overwrittenKey)).isEqualTo(overwrittenWrite);
+    assertThat(
+            sites.tryOperation(sites.findLeader(sink), ClientOperation.Kind.READ, overwrittenKey)
+                .succeeded)
+        .isFalse();
+    assertThat(sites.listLostWrites(sink)).containsExactly(currentWrite, -1);
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteB).role()).isEqualTo(SiteStatus.Role.SOURCE);
+  }
+
   private void connectRivalToSinkWithoutSource() {
-    sites.promoteSite(sites.siteB, 2);
+    sites.forcePromotion(sites.siteB, 0);
     promoteSecondSite();
     sites.siteC.nodes.forEach(SiteNode::losePower);
     sites.siteA.nodes.forEach(SiteNode::losePower);
@@ -255,8 +276,11 @@ final class RivalEpochTest {
     sites.deployment.sites.forEach(this::assertCurrentKeys);
     assertThat(sites.listLostWrites(sites.siteB)).containsExactly(overwrittenWrite, deletedWrite);
     Operator operator = sites.deployment.operator;
-    assertThat(operator.awaitResult(operator.applyLostWrites(sites.siteB, /* overwrite= */ false)))
-        .isPresent();
+    if (!expectedSource.equals(sites.siteB)) {
+      assertThat(
+              operator.awaitResult(operator.applyLostWrites(sites.siteB, /* overwrite= */ false)))
+          .isPresent();
+    }
     assertCurrentKeys(expectedSource);
     sites.checkConvergence();
   }

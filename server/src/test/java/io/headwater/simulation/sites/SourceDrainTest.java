@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
+import io.headwater.partition.Role;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
@@ -81,9 +82,9 @@ final class SourceDrainTest {
   }
 
   @Test
-  void promotionIsRevocableUntilASiteAcceptsIt() {
+  void forcedPromotionIsRevocableUntilAMajorityHasPromised() {
     sites.isolateAllSites();
-    assertThat(sites.promoteSite(sites.siteB, 0).revocable()).isTrue();
+    assertThat(sites.forcePromotion(sites.siteB, 0).revocable()).isTrue();
     assertThat(sites.getStatus(sites.siteB).promotion().revocable()).isTrue();
 
     sites.connectOnly(sites.siteB, sites.siteC);
@@ -117,35 +118,29 @@ final class SourceDrainTest {
   }
 
   @Test
-  void drainRestartsAtOnceIfTheSourceRaisesItsEpoch() {
-    startUnannouncedRival();
-    // Partition 0 keeps its established stream, so site A rejects the epoch of site C.
-    PacketFaults.Filter secondPartitionAcknowledgements =
-        (_, _, partition, message) -> partition == 1 && message instanceof SinkMessage.Ack;
+  void resetDuringADrainRaisesNoEpochAndDoesNotCancelTheSwitchover() {
+    dropAcknowledgements();
     var switchover =
         operator.submitCommand(
             sites.siteA,
             operations -> operations.switchSource(sites.siteB.name, Duration.ofSeconds(20)));
-    sites.deployment.packets.filter = secondPartitionAcknowledgements;
-    sites.waitUntilEpochEntered(sites.siteA, 3);
+    sites.waitUntil(() -> sites.getStatus(sites.siteA).draining());
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.runForSeconds(1);
 
-    assertThat(sites.getStatus(sites.siteA).draining()).isFalse();
     sites.deployment.packets.filter = (_, _, _, _) -> false;
-    assertThat(awaitCommand(switchover, 4)).isCompleted();
-    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteB.name);
+
+    assertThat(awaitCommand(switchover, 4).resultNow().epoch()).isEqualTo(2);
     sites.checkConvergence();
   }
 
-  @Test
-  void promotionDrainsASourceThatHasJustRaisedItsEpoch() {
-    startUnannouncedRival();
-    sites.deployment.packets.filter =
-        (_, toSite, _, message) ->
-            toSite.equals(sites.siteB) && !(message instanceof SourceMessage.Stream);
-    sites.waitUntilEpochEntered(sites.siteA, 3);
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.1, 0.2, 0.4})
+  void promotionDrainsASourceThatHasJustRaisedItsEpoch(double delaySeconds) {
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.runForSeconds(delaySeconds);
+
     var promotion = operator.promoteSite(sites.siteB, 0);
-    sites.runForSeconds(0.3);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
 
     assertThat(awaitCommand(promotion, 8).resultNow().drain()).isEqualTo(DrainResult.DRAINED);
     sites.checkConvergence();
@@ -166,14 +161,14 @@ final class SourceDrainTest {
     }
   }
 
-  /** The request arrives only after the source has rejected the promotion's own epoch. */
+  /** The request arrives only after the other sink has refused the promotion. */
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 200, 400, 600})
   void lateRequestOfAnEndedPromotionCausesNoHandover(int delayMillis) {
     sites.runForSeconds(4);
     sites.deployment.cutLink(sites.siteB, sites.siteA);
     var promotion = operator.promoteSite(sites.siteB, 0);
-    sites.waitUntilEpochEntered(sites.siteA, 3);
+    sites.waitUntil(promotion::isDone);
     sites.runForSeconds(delayMillis / 1000.0);
     sites.deployment.network.healAll();
     sites.runForSeconds(8);
@@ -188,6 +183,7 @@ final class SourceDrainTest {
         (fromSite, toSite, _, message) ->
             fromSite.equals(sites.siteA.name)
                 && toSite.equals(sites.siteB)
+                && sites.getLog(sites.siteA).role == Role.SOURCE
                 && message instanceof SourceMessage.Stream;
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(30);
@@ -201,7 +197,7 @@ final class SourceDrainTest {
     assertThat(sites.forcePromotion(sites.siteB, 0).drain()).isEqualTo(DrainResult.SKIPPED);
     sites.checkConvergence();
     assertThat(sites.getStatus(sites.siteC).source()).isEqualTo(sites.siteB.name);
-    assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isFalse();
+    assertThat(sites.getStatus(sites.siteB).promotion().lossless()).isTrue();
   }
 
   @Test
@@ -228,42 +224,45 @@ final class SourceDrainTest {
     sites.isolateAllSites();
 
     PromotionReport forecast = forecastPromotion();
-    PromotionReport report = sites.promoteSite(sites.siteB, 0);
+    PromotionReport report = sites.forcePromotion(sites.siteB, 0);
 
     assertThat(forecast.completeThrough()).isBeforeOrEqualTo(report.completeThrough());
     assertThat(forecast.lossWindow().start()).isBeforeOrEqualTo(report.lossWindow().start());
   }
 
   @Test
-  void lossWindowNarrowsOnceTheOtherSinkHasAnswered() {
+  void sinkThatDoesNotAnswerIsListedAndDoesNotWidenTheLossWindow() {
     sites.isolateSite(sites.siteC);
-    Instant cutTime = sites.getWallTime(sites.siteB);
+    Instant cutTime = sites.getWallTime(sites.siteA);
     sites.runForSeconds(30);
     sites.isolateAllSites();
-    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(cutTime);
+    sites.writeKey(sites.siteA, sites.getKey(0));
 
+    assertThat(sites.forcePromotion(sites.siteB, 0).unansweredSites()).contains(sites.siteC.name);
     sites.checkConvergence();
 
-    assertThat(sites.getStatus(sites.siteB).promotion().lossWindow().start())
-        .isAfter(cutTime.plusSeconds(28));
+    PromotionReport report = sites.getStatus(sites.siteB).promotion();
+    assertThat(report.unansweredSites()).isEmpty();
+    assertThat(report.windows().getFirst().start()).isAfter(cutTime.plusSeconds(28));
   }
 
   @Test
-  void lossWindowSpansABackwardStepOfTheClock() {
+  void backwardStepOfTheCandidatesClockDoesNotMoveTheWindowPastALostWrite() {
     sites.isolateSite(sites.siteA);
+    Instant lossTime = sites.getWallTime(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(3);
-    Instant lossTime = sites.getWallTime(sites.siteB);
-    Duration step = Duration.ofHours(1);
-    sites.siteB.nodes.forEach(node -> node.jumpClock(-step.toMillis()));
+    sites.siteB.nodes.forEach(node -> node.jumpClock(-Duration.ofHours(1).toMillis()));
     sites.runForSeconds(3);
 
     LossWindow forecast = forecastPromotion().lossWindow();
     LossWindow window = sites.promoteSite(sites.siteB, 0).lossWindow();
+    sites.checkConvergence();
 
     assertThat(forecast.start()).isBeforeOrEqualTo(window.start());
-    assertThat(window.start()).isBefore(lossTime.minus(step));
-    assertThat(forecast.end()).isAfter(lossTime);
-    assertThat(window.end()).isAfter(lossTime);
+    assertThat(window.start()).isBefore(lossTime);
+    assertThat(window.sourceFenced()).isFalse();
+    assertThat(sites.getStatus(sites.siteB).promotion().lossWindow().end()).isAfter(lossTime);
   }
 
   @Test
@@ -271,7 +270,7 @@ final class SourceDrainTest {
     sites.deployment.isolateSite(sites.siteA);
     sites.runForSeconds(1);
 
-    assertThat(awaitCommand(operator.switchSource(sites.siteA, sites.siteB), 3).exceptionNow())
+    assertThat(awaitCommand(operator.switchSource(sites.siteA, sites.siteB), 4).exceptionNow())
         .hasMessageContaining("cancelled");
 
     sites.writeKey(sites.siteA, sites.getKey(0));
@@ -282,7 +281,10 @@ final class SourceDrainTest {
   @ValueSource(ints = {0, 1})
   void promotionAtEitherSiteEndsASwitchoverThatIsCutAfterItsCommit(int promotedSiteIndex) {
     int write = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    sites
+        .deployment
+        .getOtherSites(sites.siteA)
+        .forEach(other -> sites.deployment.setLatency(sites.siteA, other, 200));
     var switchover = operator.switchSource(sites.siteA, sites.siteB);
     sites.waitUntilEpochEntered(sites.siteA, 2);
     sites.isolateAllSites();
@@ -291,6 +293,7 @@ final class SourceDrainTest {
         .hasMessageContainingAll("committed", "`promote`");
 
     Site promoted = sites.deployment.sites.get(promotedSiteIndex);
+    sites.connectOnly(promoted, sites.siteC);
     sites.promoteSite(promoted, 0);
     int laterWrite = sites.writeKey(promoted, sites.getKey(1));
     sites.checkConvergence();
@@ -308,15 +311,6 @@ final class SourceDrainTest {
     sites.waitUntilStreaming();
 
     assertThat(operator.awaitResult(operator.switchSource(sites.siteB, sites.siteA))).isPresent();
-  }
-
-  /** Promotes site C. Site A raises its epoch once the packet filter is replaced. */
-  private void startUnannouncedRival() {
-    sites.isolateSite(sites.siteC);
-    sites.promoteSite(sites.siteC, 0);
-    sites.deployment.packets.filter = (fromSite, _, _, _) -> fromSite.equals(sites.siteC.name);
-    sites.deployment.network.healAll();
-    sites.runForSeconds(4);
   }
 
   private void dropAcknowledgements() {

@@ -3,15 +3,13 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.replication.protocol.SinkMessage;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Site A has committed a handover to site C, and all links failed before another site heard of it.
- * The seed decides which of two epochs with one number is higher.
+ * Site A has promised the epoch of site C, and all links failed before another site heard of it.
  */
 @ParameterizedClass
 @MethodSource("listSeeds")
@@ -42,21 +40,10 @@ final class UnacceptedHandoverTest {
   }
 
   @Test
-  void keepsTheRivalThatDoesNotKnowYetThatTheTargetFollowsIt() {
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Hello;
-    sites.promoteSite(sites.siteB, 0);
-    sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntilEpochEntered(sites.siteC, 2);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.runForSeconds(5);
-    assertSourceAfterHealing(sites.siteB);
-  }
-
-  @Test
   void keepsTheRivalIfTheFormerSourceIsPromotedAgain() {
     followRival();
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteA, 0);
+    sites.forcePromotion(sites.siteA, 0);
     sites.runForSeconds(5);
     sites.connectOnly(sites.siteA, sites.siteB);
     sites.runForSeconds(5);
@@ -74,10 +61,10 @@ final class UnacceptedHandoverTest {
 
   @Test
   void doesNotBlockALaterHandoverByItsTarget() {
-    sites.promoteSite(sites.siteC, 0);
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntilPositionInEpoch(sites.siteB, 2);
-    commitUnannouncedHandover(sites.siteC, sites.siteB, 3);
+    int epochNumber = sites.promoteSite(sites.siteC, 0).epoch();
+    sites.waitUntilPositionInEpoch(sites.siteB, epochNumber);
+    commitUnannouncedHandover(sites.siteC, sites.siteB, epochNumber + 1);
     sites.connectOnly(sites.siteA, sites.siteB);
     sites.runForSeconds(5);
     assertSourceAfterHealing(sites.siteB);
@@ -99,19 +86,20 @@ final class UnacceptedHandoverTest {
   }
 
   private void commitUnannouncedHandover(Site source, Site target, int epochNumber) {
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
+    sites
+        .deployment
+        .getOtherSites(source)
+        .forEach(other -> sites.deployment.setLatency(source, other, 200));
     var _ = sites.deployment.operator.switchSource(source, target);
     sites.waitUntilEpochEntered(source, epochNumber);
     sites.isolateAllSites();
     sites.runForSeconds(1);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
   }
 
   /** Promotes site B, which site C then follows. */
   private void followRival() {
-    sites.promoteSite(sites.siteB, 0);
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntilPositionInEpoch(sites.siteC, 2);
+    sites.waitUntilPositionInEpoch(sites.siteC, sites.promoteSite(sites.siteB, 0).epoch());
   }
 
   private void assertSourceAfterHealing(Site expectedSource) {
