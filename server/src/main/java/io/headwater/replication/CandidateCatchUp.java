@@ -9,7 +9,6 @@ import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
-import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.HeldGroup;
 import io.headwater.replication.state.LeaderContext;
@@ -85,7 +84,7 @@ final class CandidateCatchUp {
         && context.hasElapsed(sessionTimeout, lastSessionEventNanos)) {
       closeSession();
       sessionTimeout =
-          Collections.min(List.of(sessionTimeout.multipliedBy(2), SessionOwner.MAX_OPEN_TIMEOUT));
+          Collections.min(List.of(sessionTimeout.multipliedBy(2), SinkTracker.MAX_OPEN_TIMEOUT));
     }
     if (session != null) {
       session.receiver.runTick();

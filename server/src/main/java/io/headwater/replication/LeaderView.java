@@ -90,7 +90,7 @@ public final class LeaderView {
    */
   public long getStreamDelayMillis(String site) {
     SinkTracker sink = findSink(site);
-    return sink == null ? Long.MAX_VALUE : sink.getStreamDelayMillis();
+    return sink == null ? Long.MAX_VALUE : sink.getLag().getStreamDelayMillis();
   }
 
   /** At the source, returns whether {@code site} has a gap in the slot group of {@code key}. */

@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
+import io.headwater.link.Statement;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.SinkMessage;
@@ -12,8 +13,8 @@ import io.headwater.replication.session.StreamLiveness;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
-import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,21 @@ final class OutboundSession {
   private static final Duration MIN_STABLE_AGE = Duration.ofSeconds(1);
   private static final Duration FIRST_HANDSHAKE_HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
+  /** The phases of a session, in their order. */
+  private sealed interface Phase {}
+
+  /**
+   * {@code Open} is unanswered. The next heartbeat follows {@code heartbeatInterval} of silence.
+   */
+  private record Opening(Duration heartbeatInterval) implements Phase {}
+
+  /** The sink is accepted, and its run is being committed. */
+  private record Starting(SinkMessage.Hello hello) implements Phase {}
+
+  /** {@code Start} was sent as the packet at {@code startOffset}. */
+  private record Streaming(StreamSender stream, Fullsync fullsync, long startOffset)
+      implements Phase {}
+
   private final LeaderContext context;
   private final SinkTracker sink;
   private final SendWindow window;
@@ -31,11 +47,7 @@ final class OutboundSession {
   private final long openNanos;
   private final StreamLiveness liveness;
 
-  private SinkMessage.@Nullable Hello hello;
-
-  private @Nullable StreamSender stream;
-  private @Nullable Fullsync fullsync;
-  private long startOffset;
+  private Phase phase = new Opening(FIRST_HANDSHAKE_HEARTBEAT_INTERVAL);
   private long confirmedOffset;
 
   /** The last drain for which this session has sent a packet, and that packet's offset. */
@@ -44,7 +56,7 @@ final class OutboundSession {
   private long drainProbeOffset;
   private long lastReceiveNanos;
   private long probeMillis = -1;
-  private Duration handshakeHeartbeatInterval = FIRST_HANDSHAKE_HEARTBEAT_INTERVAL;
+  private boolean sinkListing;
 
   OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
     this.context = context;
@@ -67,7 +79,12 @@ final class OutboundSession {
   }
 
   @Nullable StreamSender getStream() {
-    return stream;
+    return phase instanceof Streaming streaming ? streaming.stream : null;
+  }
+
+  /** Returns whether the sink's last acknowledgement precedes the listing of some lost write. */
+  boolean isSinkListing() {
+    return sinkListing;
   }
 
   StreamLiveness getLiveness() {
@@ -90,16 +107,17 @@ final class OutboundSession {
   }
 
   boolean isUnansweredFor(Duration timeout) {
-    return hello == null && context.hasElapsed(timeout, openNanos);
+    return phase instanceof Opening && context.hasElapsed(timeout, openNanos);
   }
 
   boolean isAnswering() {
-    return hello != null && !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
+    return !(phase instanceof Opening)
+        && !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastReceiveNanos);
   }
 
   /** Returns whether the sink has answered before, but has missed a heartbeat since. */
   boolean isStalled() {
-    return hello != null
+    return !(phase instanceof Opening)
         && context.hasElapsed(HEARTBEAT_INTERVAL.multipliedBy(2), lastReceiveNanos);
   }
 
@@ -110,14 +128,17 @@ final class OutboundSession {
   }
 
   boolean hasGap() {
-    if (stream != null) {
-      return stream.getGaps().getCoverage().hasGap();
-    }
-    return hello == null || hello.coverage().hasGap() || !isInQueue(hello);
+    return switch (phase) {
+      case Opening _ -> true;
+      case Starting(SinkMessage.Hello hello) -> hello.coverage().hasGap() || !isInQueue(hello);
+      case Streaming streaming -> streaming.stream.getGaps().getCoverage().hasGap();
+    };
   }
 
   double getRepairedFraction() {
-    return stream == null ? 0 : stream.getGaps().getCoverage().getCurrentFraction();
+    return phase instanceof Streaming streaming
+        ? streaming.stream.getGaps().getCoverage().getCurrentFraction()
+        : 0;
   }
 
   void closeSession() {
@@ -125,17 +146,16 @@ final class OutboundSession {
   }
 
   void runTick() {
-    if (stream != null && fullsync != null) {
-      stream.sendStream(false);
-      fullsync.advanceFullsync();
+    if (phase instanceof Streaming streaming) {
+      streaming.stream.sendStream(false);
+      streaming.fullsync.advanceFullsync();
       if (probedDrainRevision != context.state().source.drainRevision) {
         probedDrainRevision = context.state().source.drainRevision;
         drainProbeOffset = window.sendMessage(SourceMessage.Stream.HEARTBEAT);
       }
     }
-    if (hello == null) {
-      sendHandshakeHeartbeat();
-
+    if (phase instanceof Opening(Duration heartbeatInterval)) {
+      sendHandshakeHeartbeat(heartbeatInterval);
     } else if (window.isIdleFor(HEARTBEAT_INTERVAL)) {
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
@@ -146,10 +166,10 @@ final class OutboundSession {
    * session before the open timeout does (journal/leader-change.md). A sink that has not entered
    * this epoch gets none, because it would answer Reset while it commits the epoch.
    */
-  private void sendHandshakeHeartbeat() {
+  private void sendHandshakeHeartbeat(Duration interval) {
     if (sink.getRecord().completePosition.epoch() == context.state().epoch
-        && window.isIdleFor(handshakeHeartbeatInterval)) {
-      handshakeHeartbeatInterval = handshakeHeartbeatInterval.multipliedBy(2);
+        && window.isIdleFor(interval)) {
+      phase = new Opening(interval.multipliedBy(2));
       window.sendMessage(SourceMessage.Stream.HEARTBEAT);
     }
   }
@@ -159,7 +179,7 @@ final class OutboundSession {
    * probe.
    */
   Consumer<Version> prepareMark(SourceTime time) {
-    StreamSender current = stream;
+    StreamSender current = getStream();
     long probe = probeMillis;
     return current == null || probe < 0
         ? _ -> {}
@@ -182,84 +202,70 @@ final class OutboundSession {
       case SinkMessage.Hello received -> receiveHello(received);
       case SinkMessage.Ack ack -> receiveAck(ack);
       case SinkMessage.CheckReply _, SinkMessage.SketchReply _, SinkMessage.VersionReply _ ->
-          requirePhase(fullsync, message).receiveReply(message, packet.statements());
-      case SinkMessage.Restore restore ->
-          sink.getLostWriteReceiver()
-              .applyGroups(
-                  sink.isAcceptingWrites(), restore, packet.statements(), this::sendRestoreReply);
+          requireStreaming(message).fullsync.receiveReply(message, packet.statements());
+      case SinkMessage.Restore restore -> receiveRestore(restore, packet.statements());
     }
   }
 
-  /** The sink acts on {@code reply} once it has the applied writes, so they precede it. */
-  private void sendRestoreReply(SourceMessage.RestoreReply reply) {
-    if (stream != null) {
-      stream.sendStream(true);
-    }
-    window.sendMessage(reply);
+  private void receiveRestore(SinkMessage.Restore restore, List<Statement> statements) {
+    StreamSender stream = requireStreaming(restore).stream;
+    sink.getLostWriteReceiver()
+        .applyGroups(
+            sink.isAcceptingWrites(),
+            restore,
+            statements,
+            reply -> {
+              // The sink acts on the reply once it has the applied writes.
+              stream.sendStream(true);
+              window.sendMessage(reply);
+            });
   }
 
-  private static <T> T requirePhase(@Nullable T phase, SinkMessage message) {
-    if (phase == null) {
-      throw new MalformedDataException(
-          message.getClass().getSimpleName() + " arrived before it was requested");
+  private Streaming requireStreaming(SinkMessage message) {
+    if (phase instanceof Streaming streaming) {
+      return streaming;
     }
-    return phase;
+    throw new MalformedDataException(message.getClass().getSimpleName() + " arrived before Start");
   }
 
   private void receiveRefusal(SinkMessage.Refuse refuse) {
-    sink.checkForLostData(Version.ZERO);
+    sink.getLag().checkForLostData(Version.ZERO);
     sink.refuseSession(refuse.cause());
   }
 
   private void receiveHello(SinkMessage.Hello received) {
-    hello = received;
-    sink.recordHello(received);
-    LossWindows.recordHello(context, sink.getName(), received);
-
-    boolean unknownPosition = !sink.checkPosition(received.runId(), received.position());
-    boolean aheadOfSource = sink.getRecord().aheadOfSource;
-    if (unknownPosition && !aheadOfSource) {
-      sink.refuseSession(
-          "this source has no record of its stream through position "
-              + received.position()
-              + ", from before `sink add`; back it up if it may hold the only copy of a write, and then run `sink reset`");
-    } else if (aheadOfSource) {
-      sink.refuseSession(
-          "it holds writes through position "
-              + received.position()
-              + " that this source has lost; promote it");
-    } else {
-      sink.acceptSink();
-      beginStream(received);
+    if (!(phase instanceof Opening)) {
+      throw new MalformedDataException("Hello arrived twice");
+    }
+    if (sink.acceptHello(received)) {
+      phase = new Starting(received);
+      beginRun(received);
     }
   }
 
-  private void beginStream(SinkMessage.Hello received) {
+  private void beginRun(SinkMessage.Hello received) {
     long runId = context.createRandomId();
-
     sink.getRecord().beginRun(received.runId(), runId);
     if (context.state().takeover.isOwnEpoch(received.position().epoch())) {
       // A sink that later loses entries may return to a run that is no longer listed.
       sink.getRecord().streamPosition =
           Version.max(sink.getRecord().streamPosition, received.position());
     }
-    window
-        .getScope()
-        .commitState(
-            () -> {
-              boolean replays =
-                  isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
-              Version start = replays ? received.position() : context.getAppliedState().position();
-              sink.countOverflow();
+    window.getScope().commitState(() -> startStream(received, runId));
+  }
 
-              received.openStartGap(received.coverage(), start);
-              startOffset =
-                  window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
-
-              stream = new StreamSender(context, window, sink.getRecord(), start, received);
-              fullsync = new Fullsync(context, window, stream, sink.getRequests());
-              runTick();
-            });
+  /** Each group with a gap is repaired from its own position; the others continue in the stream. */
+  private void startStream(SinkMessage.Hello received, long runId) {
+    boolean replays = isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
+    Version start = replays ? received.position() : context.getAppliedState().position();
+    sink.getBacklog().countOverflow();
+    received.openStartGap(received.coverage(), start);
+    long startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
+    var stream = new StreamSender(context, window, sink.getRecord(), start, received);
+    phase =
+        new Streaming(
+            stream, new Fullsync(context, window, stream, sink.getRequests()), startOffset);
+    runTick();
   }
 
   private boolean isInQueue(SinkMessage.Hello received) {
@@ -271,13 +277,15 @@ final class OutboundSession {
   private void receiveAck(SinkMessage.Ack ack) {
     window.confirmPackets(ack.offset());
     probeMillis = ack.probeMillis();
-    if (stream != null && fullsync != null && ack.offset() > startOffset) {
+    if (phase instanceof Streaming(StreamSender stream, Fullsync fullsync, long startOffset)
+        && ack.offset() > startOffset) {
       confirmedOffset = ack.offset();
       liveness.recordPacket();
       if (resetId != 0) {
         sink.getRecord().resetId = resetId;
       }
-      sink.recordAck(ack);
+      sinkListing = ack.lostWrites().listing();
+      sink.recordAck(ack, stream.getGaps().getCoverage());
       stream.resumeStream();
       fullsync.advanceFullsync();
     }

@@ -8,7 +8,6 @@ import io.headwater.replication.protocol.Message;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
-import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SiteDirective;
@@ -81,7 +80,7 @@ final class PacketDispatcher {
     ReceivedOpen open = deferred;
     deferred = null;
     // Its sender has started another session after the timeout.
-    if (open != null && !context.hasElapsed(SessionOwner.MAX_OPEN_TIMEOUT, open.receiveNanos)) {
+    if (open != null && !context.hasElapsed(SinkTracker.MAX_OPEN_TIMEOUT, open.receiveNanos)) {
       receiveOpen(open);
     }
     if (state.epoch > context.getDirective().epoch()) {

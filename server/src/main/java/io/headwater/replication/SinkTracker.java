@@ -9,9 +9,9 @@ import io.headwater.replication.fullsync.FullsyncRequests;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
+import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
-import io.headwater.replication.session.SessionOwner;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
@@ -23,27 +23,27 @@ import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One sink of a source partition: its progress, and the sessions with it, one after another. */
-final class SinkTracker implements SessionOwner {
+final class SinkTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTracker.class);
 
   /** After this long without a packet, either end reports the other as disconnected. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration FIRST_OPEN_TIMEOUT = Duration.ofSeconds(1);
+  /** The longest wait for the reply to a request for a session before the next session begins. */
+  static final Duration MAX_OPEN_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final Duration FIRST_OPEN_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REOPEN_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -54,10 +54,24 @@ final class SinkTracker implements SessionOwner {
   /** How long an operator's request survives without a connected sink. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int MAX_MARKS = 512;
+  /** How this leader is trying to reach the sink. */
+  private sealed interface Contact {}
 
-  /** Every write acknowledged before {@code time} is at or below {@code position}. */
-  private record TimeMark(Version position, Watermark time) {}
+  private record Idle() implements Contact {}
+
+  /** The sink is paused. A reply with another identifier than {@code probeId} may be outdated. */
+  private record Probing(long probeId, long nextProbeNanos) implements Contact {}
+
+  private record InSession(OutboundSession session) implements Contact {}
+
+  /** The result of the last handshake or probe. It outlasts its session. */
+  private sealed interface Answer {}
+
+  private record Awaited() implements Answer {}
+
+  private record Accepted() implements Answer {}
+
+  private record Refused(String cause) implements Answer {}
 
   private final LeaderContext context;
   private final String name;
@@ -68,24 +82,14 @@ final class SinkTracker implements SessionOwner {
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
+  private final SinkLag lag;
+  private final SinkBacklog backlog;
 
-  private final Deque<TimeMark> marks = new ArrayDeque<>();
-
-  private Watermark completeThrough;
-  private @Nullable OutboundSession session;
+  private Contact contact = new Idle();
+  private Answer answer = new Awaited();
   private Duration openTimeout = FIRST_OPEN_TIMEOUT;
   private long nextOpenNanos;
   private long lastConnectedNanos;
-  private long nextProbeNanos;
-
-  /** See {@link #hasAnswered}. */
-  private boolean answered;
-
-  /** Identifies the probes since the last session, or is 0. An older reply may be outdated. */
-  private long probeId;
-
-  private @Nullable String refusal;
-  private boolean listing;
 
   SinkTracker(LeaderContext context, String name, SourceRole source) {
     this.context = context;
@@ -96,17 +100,15 @@ final class SinkTracker implements SessionOwner {
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
     this.relayProbe = new RelayProbe(context, link);
-
     this.requests = new FullsyncRequests(context, record, link);
-    this.completeThrough =
-        Watermark.convertWallTime(record.completeThroughMillis, context.getClock());
+    this.lag = new SinkLag(context, record);
+    this.backlog = new SinkBacklog(context, name, record, this::getStream);
     this.nextOpenNanos = context.getNanoTime();
     this.lastConnectedNanos = nextOpenNanos;
-    this.nextProbeNanos = nextOpenNanos;
     this.continuity = new SessionContinuity(context);
     if (record.completePosition.epoch() == context.state().epoch) {
       continuity.inheritState(
-          record.streamPosition.isAfter(record.completePosition), completeThrough);
+          record.streamPosition.isAfter(record.completePosition), lag.getCompleteThrough());
     }
   }
 
@@ -128,13 +130,20 @@ final class SinkTracker implements SessionOwner {
     return record;
   }
 
-  @Override
-  public String getName() {
+  String getName() {
     return name;
   }
 
   SinkRecord getRecord() {
     return record;
+  }
+
+  SinkLag getLag() {
+    return lag;
+  }
+
+  SinkBacklog getBacklog() {
+    return backlog;
   }
 
   FullsyncRequests getRequests() {
@@ -153,6 +162,7 @@ final class SinkTracker implements SessionOwner {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     boolean enabled = site != null && !site.paused() && link.isConnected();
     long pendingResetId = getPendingResetId();
+    OutboundSession session = findSession();
     if (session != null
         && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId())) {
       closeSession();
@@ -163,19 +173,24 @@ final class SinkTracker implements SessionOwner {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
 
-    if (enabled && context.getNanoTime() - nextOpenNanos >= 0 && session == null) {
+    if (enabled && findSession() == null && context.getNanoTime() - nextOpenNanos >= 0) {
       record.aheadOfSource &= pendingResetId == 0;
-      probeId = 0;
-      session = new OutboundSession(context, this, pendingResetId);
+      contact = new InSession(new OutboundSession(context, this, pendingResetId));
     }
-    if (session != null) {
-      link.reportSessionProgress(/* answered= */ false);
-      relayProbe.runTick();
-      session.runTick();
-    } else if (isPaused() && link.isConnected() && context.getNanoTime() - nextProbeNanos >= 0) {
-      sendProbe();
+    switch (contact) {
+      case InSession(OutboundSession current) -> {
+        link.reportSessionProgress(/* answered= */ false);
+        relayProbe.runTick();
+        current.runTick();
+      }
+      case Probing(long _, long nextProbeNanos)
+          when context.getNanoTime() - nextProbeNanos < 0 -> {}
+      case Idle _, Probing _ -> {
+        if (isPaused() && link.isConnected()) {
+          sendProbe();
+        }
+      }
     }
-
     if (isConnected()) {
       lastConnectedNanos = context.getNanoTime();
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
@@ -185,19 +200,18 @@ final class SinkTracker implements SessionOwner {
 
   /** A paused sink has no session that would reveal a higher epoch or lost data at either site. */
   private void sendProbe() {
-    nextProbeNanos =
-        context.getNanoTime() + (answered ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT).toNanos();
+    long probeId = contact instanceof Probing probing ? probing.probeId : context.createRandomId();
+    Duration interval = hasAnswered() ? PROBE_INTERVAL : FIRST_PROBE_TIMEOUT;
+    contact = new Probing(probeId, context.getNanoTime() + interval.toNanos());
     ReplicationState state = context.state();
-    if (probeId == 0) {
-      probeId = context.createRandomId();
-    }
     context
         .createChannel(name, probeId)
         .sendMessage(new Probe(state.history.getRootEpoch(), state.epoch));
   }
 
   private void receiveProbeReply(SinkMessage.ProbeReply reply) {
-    checkForLostData(reply.completePosition());
+    answer = hasAnswered() ? answer : new Accepted();
+    lag.checkForLostData(reply.completePosition());
     // A sink that is about to be reset counts as empty, as in its next Hello.
     var _ =
         getPendingResetId() == 0
@@ -216,14 +230,14 @@ final class SinkTracker implements SessionOwner {
         openTimeout = FIRST_OPEN_TIMEOUT;
         // Any other position may be older than the session's last acknowledgement.
         if (reply.completePosition().equals(Version.ZERO)) {
-          checkForLostData(Version.ZERO);
+          lag.checkForLostData(Version.ZERO);
         }
-      } else if (probeId != 0 && packet.sessionId() == probeId) {
+      } else if (contact instanceof Probing && isCurrentContact(packet.sessionId())) {
         receiveProbeReply(reply);
       }
       return;
     }
-    OutboundSession current = session;
+    OutboundSession current = findSession();
     if (current != null
         && message instanceof SinkMessage.Reset
         && current.isStalled()
@@ -246,28 +260,23 @@ final class SinkTracker implements SessionOwner {
     }
   }
 
-  @Override
-  public void closeSession() {
-    if (session != null) {
+  void closeSession() {
+    if (contact instanceof InSession(OutboundSession session)) {
       session.closeSession();
-      session = null;
+      contact = new Idle();
     }
     nextOpenNanos = context.getNanoTime() + REOPEN_DELAY.toNanos();
   }
 
-  @Override
-  public void refuseSession(String cause) {
-    if (!cause.equals(refusal)) {
+  void refuseSession(String cause) {
+    if (!answer.equals(new Refused(cause))) {
       LOGGER.warn(
           "partition={} cannot replicate to {}: {}",
           context.getReplica().getPartition(),
           name,
           cause);
     }
-    refusal = cause;
-
-    answered = true;
-
+    answer = new Refused(cause);
     closeSession();
     nextOpenNanos += REFUSAL_DELAY.toNanos();
   }
@@ -276,10 +285,8 @@ final class SinkTracker implements SessionOwner {
    * Returns whether this source has all its own writes through the sink's {@code position} in the
    * run {@code runId}, and records whether it has lost some.
    */
-  boolean checkPosition(long runId, Version position) {
-    answered = true;
+  private boolean checkPosition(long runId, Version position) {
     ReplicationState state = context.state();
-
     // A sink in no stream has its position from a backup, and has shown nothing that could be lost.
     boolean restored = runId == 0 && !position.isAfter(context.getAppliedState().position());
     boolean unknownPosition =
@@ -301,6 +308,7 @@ final class SinkTracker implements SessionOwner {
   }
 
   TakeoverStatus.Peer describePeer() {
+    OutboundSession session = findSession();
     return new TakeoverStatus.Peer(
         name,
         session != null && session.getLiveness().isLive(),
@@ -314,48 +322,12 @@ final class SinkTracker implements SessionOwner {
     requests.failRequests(cause);
   }
 
-  void recordAck(SinkMessage.Ack ack) {
+  /** Records an acknowledgement of the current stream, at which the sink has {@code coverage}. */
+  void recordAck(SinkMessage.Ack ack, Coverage coverage) {
     lostWriteReceiver.recordReport(ack.lostWrites());
-    listing = ack.lostWrites().listing();
-    refusal = null;
-    record.streamPosition = Version.max(record.streamPosition, ack.position());
-    checkForLostData(ack.completePosition());
-    record.completePosition = ack.completePosition();
-
-    record.inheritedSequence = 0;
     record.learner = ack.learner();
-    StreamSender stream = getStream();
-    if (stream != null) {
-      continuity.recordPacket(stream.getGaps().getCoverage());
-    }
-    boolean gapFree = session != null && !session.hasGap();
-    // With a gap at the complete position itself, a mark there may be newer than the missing data.
-    while (!marks.isEmpty()
-        && marks.element().position.compareTo(ack.completePosition()) < (gapFree ? 1 : 0)) {
-      completeThrough = marks.remove().time;
-      record.completeThroughMillis = completeThrough.getEarliestWallMillis(context.getClock());
-    }
-  }
-
-  /**
-   * Withdraws the sink's completeness if it lacks what it confirmed to this or an earlier source.
-   */
-  void checkForLostData(Version completePosition) {
-    if (record.completePosition.isAfter(completePosition)
-        || record.inheritedSequence > completePosition.sequence()
-        || (completePosition.equals(Version.ZERO)
-            && !context.state().takeover.isOwnEpoch(context.state().history.getRootEpoch()))) {
-      boolean changed =
-          record.completeThroughMillis != 0
-              || record.getConfirmedSequence() > completePosition.sequence();
-      record.completeThroughMillis = 0;
-      record.completePosition = Version.min(record.completePosition, completePosition);
-      record.inheritedSequence = 0;
-      completeThrough = Watermark.convertWallTime(0, context.getClock());
-      if (changed) {
-        context.commitState(() -> {});
-      }
-    }
+    continuity.recordPacket(coverage);
+    lag.recordAck(ack, coverage.hasGap());
   }
 
   /**
@@ -363,16 +335,11 @@ final class SinkTracker implements SessionOwner {
    * which is now.
    */
   Consumer<Version> prepareMark(Watermark time) {
+    OutboundSession session = findSession();
     Consumer<Version> sessionReceiver =
         session == null ? _ -> {} : session.prepareMark(context.readSourceTime());
     return position -> {
-      if (marks.size() >= MAX_MARKS) {
-        for (int index = 0; index < MAX_MARKS / 2; index++) {
-          marks.remove();
-          marks.add(marks.remove());
-        }
-      }
-      marks.add(new TimeMark(position, time));
+      lag.addMark(position, time);
       sessionReceiver.accept(position);
     };
   }
@@ -382,91 +349,35 @@ final class SinkTracker implements SessionOwner {
    * that followed the last {@link #discardAnswer}.
    */
   boolean hasAnswered() {
-    return answered;
+    return !(answer instanceof Awaited);
   }
 
   /** Asks the sink again, and ignores its replies to earlier requests. */
   void discardAnswer() {
-    answered = false;
-    probeId = 0;
-    nextProbeNanos = context.getNanoTime();
     closeSession();
-  }
-
-  void recordHello(SinkMessage.Hello hello) {
-    checkForLostData(hello.coverage().getCompletePosition(hello.position()));
-  }
-
-  /** Records that the handshake has found no reason to refuse the sink. */
-  void acceptSink() {
-    context.state().source.completeAddition(name);
-    refusal = null;
-  }
-
-  /** Moves as much of the queue as fits into the session's send buffer. */
-  void readQueue() {
-    StreamSender stream = getStream();
-    if (stream != null) {
-      stream.getBuffer().fillBuffer();
-    }
-  }
-
-  /** Returns the position of the first change that no session has read from the queue. */
-  Version getUnreadPosition() {
-    StreamSender stream = getStream();
-    return stream != null ? stream.getBuffer().getReadPosition() : record.streamPosition;
-  }
-
-  /** Returns the position from which this sink may need the queue, or the end of the queue. */
-  Version getOldestQueuedPosition() {
-    Version queueStart = context.leader().getState().queueStart().position();
-    if (queueStart.isAfter(getUnreadPosition())) {
-      return context.getAppliedState().position();
-    }
-    return Version.max(queueStart, record.streamPosition);
+    contact = new Idle();
+    answer = new Awaited();
   }
 
   /**
-   * Returns the position through which the current session must find changed keys without the
-   * stream.
+   * Returns whether the stream may start; otherwise the session has ended. Diverged data is no
+   * cause for a refusal, but a position that this source has assigned and no longer knows is one.
    */
-  Version getSkippedThrough() {
-    StreamSender stream = getStream();
-    return stream != null && stream.getGaps().getCoverage().hasGap()
-        ? stream.getGaps().getSkippedThrough()
-        : Version.ZERO;
-  }
-
-  /**
-   * Returns the lowest position, from {@code indexStart} on, at which the sink has or may get a
-   * gap.
-   */
-  Version findNeededIndexStart(Version indexStart) {
-    if (!indexStart.isAfter(record.completePosition)) {
-      return record.completePosition;
+  boolean acceptHello(SinkMessage.Hello hello) {
+    lag.checkForLostData(hello.coverage().getCompletePosition(hello.position()));
+    LossWindows.recordHello(context, name, hello);
+    if (checkPosition(hello.runId(), hello.position())) {
+      context.state().source.completeAddition(name);
+      answer = new Accepted();
+      return true;
     }
-    StreamSender stream = getStream();
-    if (stream == null) {
-      return Version.max(indexStart, getOldestQueuedPosition());
-    }
-    // The first pass must scan, but the index serves the passes after overflows.
-    return indexStart.isAfter(stream.getGaps().getLastSkipStart())
-        ? Version.max(indexStart, record.streamPosition)
-        : indexStart;
-  }
-
-  /** Counts an overflow if the queue has newly lost changes that this sink needs. */
-  void countOverflow() {
-    if (!record.backlogDropped
-        && context.leader().getState().queueStart().position().isAfter(getUnreadPosition())) {
-      record.backlogDropped = true;
-      record.overflowCount++;
-      LOGGER.warn(
-          "partition={} dropped its backlog for {} at position={}; fullsync will repair it",
-          context.getReplica().getPartition(),
-          name,
-          getUnreadPosition());
-    }
+    refuseSession(
+        record.aheadOfSource
+            ? "it holds writes through position %s that this source has lost; promote it"
+                .formatted(hello.position())
+            : "this source has no record of its stream through position %s, from before `sink add`; back it up if it may hold the only copy of a write, and then run `sink reset`"
+                .formatted(hello.position()));
+    return false;
   }
 
   void requestFullsync(CompletableFuture<FullsyncResult> result) {
@@ -482,13 +393,15 @@ final class SinkTracker implements SessionOwner {
   private ReplicationStatus.Progress getProgress() {
     ReplicationStatus.State state = ReplicationStatus.State.STREAMING;
     String cause = "";
+    OutboundSession session = findSession();
+    Watermark completeThrough = lag.getCompleteThrough();
     if (session == null || !isConnected()) {
       state = isPaused() ? ReplicationStatus.State.PAUSED : ReplicationStatus.State.DISCONNECTED;
       cause = describeUnavailability();
     } else if (session.hasGap()) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "fullsync is repairing keys that changed after position " + record.completePosition;
-    } else if (listing) {
+    } else if (session.isSinkListing()) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = "it is listing its lost writes";
     } else if (record.learner) {
@@ -516,12 +429,7 @@ final class SinkTracker implements SessionOwner {
         name,
         getProgress(),
         Math.max(0, applied.position().sequence() - record.getConfirmedSequence()),
-        applied.queueEndOffset()
-            - context
-                .getReplica()
-                .getQueue()
-                .findCursor(getOldestQueuedPosition(), applied)
-                .byteOffset(),
+        backlog.countQueuedBytes(),
         record.overflowCount,
         record.fullsyncCount,
         record.fullsyncKeysSent,
@@ -530,27 +438,30 @@ final class SinkTracker implements SessionOwner {
   }
 
   boolean isStreamingIn(long sessionId) {
-    return session != null && session.getSessionId() == sessionId && getStream() != null;
+    return contact instanceof InSession(OutboundSession session)
+        && session.getSessionId() == sessionId
+        && session.getStream() != null;
   }
 
-  /** Returns the age of the oldest mark that the sink's stream has not reached, or 0. */
-  long getStreamDelayMillis() {
-    long delayMillis = 0;
-    for (TimeMark mark : marks.reversed()) {
-      if (!mark.position.isAfter(record.streamPosition)) {
-        break;
-      }
-      delayMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - mark.time.nanos());
-    }
-    return delayMillis;
+  /** Returns whether replies with {@code sessionId} belong to the current session or probe. */
+  boolean isCurrentContact(long sessionId) {
+    return switch (contact) {
+      case Idle _ -> false;
+      case Probing probing -> probing.probeId == sessionId;
+      case InSession(OutboundSession session) -> session.getSessionId() == sessionId;
+    };
   }
 
   @Nullable StreamSender getStream() {
-    return session == null ? null : session.getStream();
+    return contact instanceof InSession(OutboundSession session) ? session.getStream() : null;
+  }
+
+  private @Nullable OutboundSession findSession() {
+    return contact instanceof InSession(OutboundSession session) ? session : null;
   }
 
   private boolean isConnected() {
-    return session != null && session.isAnswering() && refusal == null;
+    return contact instanceof InSession(OutboundSession session) && session.isAnswering();
   }
 
   /** Returns 0 if no reset is pending. */
@@ -565,7 +476,7 @@ final class SinkTracker implements SessionOwner {
   }
 
   private boolean isReachable() {
-    return !isPaused() && refusal == null && link.isConnected();
+    return !isPaused() && !(answer instanceof Refused) && link.isConnected();
   }
 
   private void requireReachable() {
@@ -581,8 +492,8 @@ final class SinkTracker implements SessionOwner {
     if (!link.isConnected()) {
       return "the link to " + name + " is down";
     }
-    return refusal != null
-        ? name + " cannot be replicated to: " + refusal
+    return answer instanceof Refused(String cause)
+        ? name + " cannot be replicated to: " + cause
         : "the partition's leader at " + name + " does not answer";
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +63,7 @@ final class SourceRole implements SiteRole {
     updateSinks();
     sinks.values().forEach(SinkTracker::runTick);
     changeIndex.extendIndex(
-        sinks.values().stream()
-            .map(SinkTracker::getSkippedThrough)
-            .reduce(Version.ZERO, Version::max));
+        listBacklogs().map(SinkBacklog::getSkippedThrough).reduce(Version.ZERO, Version::max));
 
     restartBarrier.runTick(sinks.values());
     Version position = context.getAppliedState().position();
@@ -177,10 +176,10 @@ final class SourceRole implements SiteRole {
       return;
     }
     TreeSet<Version> candidates = new TreeSet<>();
-    for (SinkTracker sink : sinks.values()) {
-      sink.readQueue();
-      candidates.add(sink.getOldestQueuedPosition());
-      candidates.add(sink.getUnreadPosition());
+    for (SinkBacklog backlog : listBacklogs().toList()) {
+      backlog.readQueue();
+      candidates.add(backlog.getOldestQueuedPosition());
+      candidates.add(backlog.getUnreadPosition());
     }
     for (Version position : candidates.tailSet(evaluated.queueStart().position(), false)) {
       QueueCursor cursor = findQueueCursor(position);
@@ -190,6 +189,10 @@ final class SourceRole implements SiteRole {
       }
     }
     commitCheckpoint(applied.getQueueEnd());
+  }
+
+  private Stream<SinkBacklog> listBacklogs() {
+    return sinks.values().stream().map(SinkTracker::getBacklog);
   }
 
   private void updateSinks() {
@@ -243,8 +246,8 @@ final class SourceRole implements SiteRole {
 
   /** Returns the position from which some sink needs the queue, or the end of the queue. */
   private Version findOldestNeededPosition() {
-    return sinks.values().stream()
-        .map(SinkTracker::getOldestQueuedPosition)
+    return listBacklogs()
+        .map(SinkBacklog::getOldestQueuedPosition)
         .reduce(context.getAppliedState().position(), Version::min);
   }
 
@@ -252,8 +255,8 @@ final class SourceRole implements SiteRole {
    * Returns the lowest position, from {@code indexStart} on, at which a sink has or may get a gap.
    */
   private Version findNeededIndexStart(Version indexStart) {
-    return sinks.values().stream()
-        .map(sink -> sink.findNeededIndexStart(indexStart))
+    return listBacklogs()
+        .map(backlog -> backlog.findNeededIndexStart(indexStart))
         .reduce(context.getAppliedState().position(), Version::min);
   }
 
@@ -278,7 +281,7 @@ final class SourceRole implements SiteRole {
                     ? queueStart
                     : evaluated.queueStart(),
                 confirmed));
-    sinks.values().forEach(SinkTracker::countOverflow);
+    listBacklogs().forEach(SinkBacklog::countOverflow);
 
     context.commitState(() -> {});
   }

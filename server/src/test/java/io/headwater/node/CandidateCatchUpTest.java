@@ -1,24 +1,24 @@
 package io.headwater.node;
 
-import io.headwater.simulation.SimulatedBottleneck;
-import java.util.ArrayList;
-import io.headwater.replication.protocol.Coverage;
-import java.util.HexFormat;
-import java.util.stream.IntStream;
-import io.headwater.record.Key;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.state.ReplicationStatus;
-import io.headwater.cluster.model.SiteStatus;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import io.headwater.record.Version;
 import static io.headwater.node.TakeoverScript.ABSENT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.simulation.SimulatedBottleneck;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Site a is lost, site c is ahead, and site b is promoted. */
@@ -47,7 +47,8 @@ class CandidateCatchUpTest {
 
     promoteSite(sites);
 
-    assertThat(sites.readKeys("b", "changed", "deleted", "created")).containsExactly("new", ABSENT, "new");
+    assertThat(sites.readKeys("b", "changed", "deleted", "created"))
+        .containsExactly("new", ABSENT, "new");
     for (String key : List.of("changed", "created")) {
       assertThat(readVersion(sites, "b", key)).isEqualTo(readVersion(sites, "a", key));
     }
@@ -82,8 +83,10 @@ class CandidateCatchUpTest {
     writeLargeValues(sites);
     sites.deployment.network.healAll();
     sites.deployment.cutSite("b");
-    sites.deployment.network.setBottleneck("a-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 100_000));
-    sites.deployment.simulator.runUntil(() -> countCurrentGroups(sites, "c") >= 16, CoreDeployment.TIMEOUT);
+    sites.deployment.network.setBottleneck(
+        "a-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 100_000));
+    sites.deployment.simulator.runUntil(
+        () -> countCurrentGroups(sites, "c") >= 16, CoreDeployment.TIMEOUT);
     sites.deployment.cutSite("a");
     loseSource(sites);
     assertThat(countCurrentGroups(sites, "c")).isLessThan(Key.SLOT_GROUP_COUNT);
@@ -93,7 +96,8 @@ class CandidateCatchUpTest {
     promoteSite(sites);
 
     assertThat(readValues(sites, "b")).isEqualTo(shown);
-    sites.waitForStatus("c", status -> status.upstream().state() == ReplicationStatus.State.STREAMING);
+    sites.waitForStatus(
+        "c", status -> status.upstream().state() == ReplicationStatus.State.STREAMING);
     assertThat(readValues(sites, "c")).isEqualTo(shown);
   }
 
@@ -110,7 +114,10 @@ class CandidateCatchUpTest {
     List<String> shown = readValues(sites, "c");
     var link = new SimulatedBottleneck(deployment.simulator, 100_000);
     for (String donor : deployment.configs.getNodeNames("c")) {
-      deployment.configs.getNodeNames("b").forEach(node -> deployment.network.setBottleneck(donor, node, link));
+      deployment
+          .configs
+          .getNodeNames("b")
+          .forEach(node -> deployment.network.setBottleneck(donor, node, link));
     }
 
     var _ = deployment.getOperations("b-1").promoteSite(false, 0);
@@ -200,7 +207,9 @@ class CandidateCatchUpTest {
   }
 
   private static List<String> readValues(TakeoverScript sites, String site) {
-    return sites.readKeys(site, IntStream.range(0, KEY_COUNT).mapToObj(index -> "key" + index).toArray(String[]::new));
+    return sites.readKeys(
+        site,
+        IntStream.range(0, KEY_COUNT).mapToObj(index -> "key" + index).toArray(String[]::new));
   }
 
   private static void assertValues(TakeoverScript sites, String site, String value) {

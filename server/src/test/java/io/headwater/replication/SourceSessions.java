@@ -25,10 +25,7 @@ public final class SourceSessions {
       return false;
     }
     SinkTracker sink = source.findSink(sinkName);
-    return sink != null
-        && (readField(sink, "probeId").equals(sessionId)
-            || (readField(sink, "session") instanceof OutboundSession session
-                && session.getSessionId() == sessionId));
+    return sink != null && sink.isCurrentContact(sessionId);
   }
 
   /** Returns the evaluated state of {@code partition}, which must lead. */
