@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class UnappliedRows {
   private static final Set<Table> INDEXED_TABLES =
       EnumSet.of(
+          Table.APPLIED_GROUPS,
           Table.MISSED_REMOVALS,
           Table.SENT_GROUPS,
           Table.UNRESOLVED_WRITES,

@@ -200,7 +200,7 @@ final class WriteKeyspace implements Keyspace {
   /** Returns why the staged changes cannot be stored, or null if they can. */
   @Nullable Failure checkLimits() {
     if (countBytes() > KeyValueService.MAX_OPERATION_BYTES
-        || getChangeCount() > KeyValueService.MAX_OPERATION_KEYS) {
+        || getChangeCount() + countConfirmedKeys() > KeyValueService.MAX_OPERATION_KEYS) {
       return Failure.TOO_LARGE;
     }
     return leader.getReplica().getContext().diskFull().getAsBoolean()
@@ -258,6 +258,13 @@ final class WriteKeyspace implements Keyspace {
   private void recordAccess(Key key) {
     accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
     lastAccessedKey = key;
+  }
+
+  /** Each of these keys can add a row to the log entry. */
+  private long countConfirmedKeys() {
+    return confirmedKeys.isEmpty()
+        ? 0
+        : confirmedKeys.stream().filter(key -> !stagedRecords.containsKey(key)).count();
   }
 
   /** Returns whether the staged {@code key} needs a new version. */

@@ -9,11 +9,14 @@ import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SlotGroupMap;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
+import io.headwater.replication.state.GroupState;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.Watermark;
@@ -121,12 +124,23 @@ final class InboundHandshake {
     batches.requireEntry();
   }
 
-  /** Makes the partition a learner that fullsync overwrites in place, and that lists nothing. */
+  /**
+   * Makes the partition a learner that fullsync overwrites. It lists nothing, unless it is a source
+   * that was created again: only this site has the writes that it has acknowledged.
+   */
   private void discardData(SourceMessage.Open resettingOpen) {
     new GroupRepairs(context).discardChanges();
     Quarantine.releaseAllKeys(context.leader());
     state.incidents.forgetQuarantinedKeys();
+    long rootEpoch = state.history.getRootEpoch();
+    boolean recreated =
+        rootEpoch != resettingOpen.history().getRootEpoch() && state.takeover.isOwnEpoch(rootEpoch);
+    HistoryPosition ownPosition = context.getPositions().getPosition(0);
     state.discardPositions();
+    if (recreated && ownPosition.getSequence() > 0) {
+      state.groups = SlotGroupMap.createUniform(GroupState.createForeign(ownPosition));
+      LostWriteExporter.beginExport(context);
+    }
     state.history = resettingOpen.history();
     state.sink.resetId = resettingOpen.resetId();
     role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));

@@ -64,7 +64,7 @@ class LostTransactionTest {
     sites.writeKeys("a", "other=lost");
     failOver();
 
-    assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(1, 0, 1, 0));
+    assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(1, 0, 2, 0));
     assertThat(sites.readKeys("b", "{t}1", "{t}2")).containsExactly("100", "0");
   }
 
@@ -94,6 +94,9 @@ class LostTransactionTest {
     assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(2, 0, 0, 0));
     sites.healLinks("b");
 
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, false)))
+        .isEqualTo(new ApplyResult(0, 1, 0, 0));
+    sites.discardWrites("c", DEFAULT);
     assertThat(sites.readKeys("c", "{t}1", "{t}2")).containsExactly(ABSENT, "sword");
     assertThat(sites.listGroups("a", LOST)).isEmpty();
   }

@@ -1,6 +1,5 @@
 package io.headwater.node;
 
-import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostWriteListTest {
@@ -45,162 +43,23 @@ class LostWriteListTest {
     assertThat(sites.listGroups("a", LOST)).containsExactly("key");
   }
 
-  /** Site b makes the write without the newer value of site c, which is promoted or adopted. */
-  @ParameterizedTest
-  @CsvSource({
-    "SREM set member, SADD set member, c, set",
-    "SREM set member, SADD set member, d, set",
-    "SADD absent member, SREM absent member, c, absent",
-    "SADD absent member, SREM absent member, d, absent",
-    "RPUSH absent element, LREM absent 0 element, c, absent",
-    "SADD set added, SADD set member, c, ''",
-    "SADD set added, SADD set member, d, ''"
-  })
-  void listsAnUnreplicatedUnchangedWriteIfANewerValueUndoesIt(
-      String newerCommand, String unchangedCommand, String source, String expectedKeys) {
-    var sites = new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, ""));
+  /** Site b adds a member that only site c has removed. That write has no effect to lose. */
+  @Test
+  void listsNothingAtAFormerSourceWhoseWritesChangedNoByte() {
+    var sites = new TakeoverScript("");
     sites.runTransaction("a", "SADD set member other");
     sites.waitUntilStreaming("a");
-    sites.cutSites("b", "d");
-    sites.runTransaction("a", newerCommand);
+    sites.cutSites("a");
+    assertThat(sites.runTransaction("a", "SADD set member")).isEqualTo(":0");
     sites.promoteIsolatedSite("b");
-    assertThat(sites.runTransaction("b", unchangedCommand)).isEqualTo(":0");
-    sites.deployment.awaitResult(
-        sites.deployment.getOperations(TakeoverScript.getNode(source)).promoteSite(false, 2));
-
-    sites.deployment.network.healAll();
-    sites.cutSites("a", source.equals("c") ? "d" : "c");
-    sites.runForSeconds(30);
-    sites.healLinks(source);
-    sites.restartSite("b");
-    sites.runForSeconds(10);
-
-    assertThat(String.join(" ", sites.listGroups("b", CONFLICT))).isEqualTo(expectedKeys);
-    assertThat(sites.listGroups("b", LOST)).isEmpty();
-  }
-
-  @Test
-  void listsAnUndoneUnchangedWriteAfterTheRejoin() {
-    assertKeepsOrListsAddedMember("TTL set");
-  }
-
-  @Test
-  void listsAnUndoneUnchangedWriteWhoseKeyGotAnExpiryTime() {
-    assertKeepsOrListsAddedMember("EXPIRE set 86400");
-  }
-
-  @Test
-  void listsAnUndoneUnchangedWriteWhoseKeyGotAnotherUnchangedWrite() {
-    assertKeepsOrListsAddedMember("SADD set other");
-  }
-
-  /** The source runs {@code command} between the rejoin of site b and the offer of site c. */
-  private static void assertKeepsOrListsAddedMember(String command) {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
-
-    sites.runTransaction("d", command);
-    sites.healLinks("d");
-
-    assertKeepsOrListsAddedMember(sites);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"TTL set", "EXPIRE set 86400", "SADD set other"})
-  void listsAnUndoneUnchangedWriteAfterAFailback(String command) {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
-    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
-
-    sites.runTransaction("b", command);
     sites.healLinks("b");
 
-    assertKeepsOrListsAddedMember(sites);
+    assertThat(sites.listGroups("a", LOST)).isEmpty();
+    assertThat(sites.runTransaction("a", "SISMEMBER set member")).isEqualTo(":1");
   }
 
   @Test
-  void listsAnUndoneUnchangedWriteAfterAFailbackAndASwitchover() {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
-    for (String node : List.of("b-1", "d-1")) {
-      sites.deployment.awaitResult(sites.deployment.getOperations(node).promoteSite(false, 0));
-      sites.runForSeconds(20);
-    }
-
-    sites.healLinks("d");
-
-    assertKeepsOrListsAddedMember(sites);
-  }
-
-  /** After the last offer, site b gets the adopted value by a repair without a row. */
-  @Test
-  void listsAnUnchangedWriteThatARepairUndoes() {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("queue_max_bytes = \"16KiB\"", null);
-    sites.cutSites("b");
-    sites.runTransaction("d", "EXPIRE set 86400");
-    IntStream.range(0, 1500).forEach(index -> sites.writeKeys("d", "key" + index + "=1"));
-    sites.healLinksExcept("b");
-
-    sites.healLinks("d");
-
-    assertKeepsOrListsAddedMember(sites);
-  }
-
-  @Test
-  void listsAnUndoneUnchangedWriteThatFollowedAReplicatedExpiry() {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("", "EXPIRE set 86400");
-
-    sites.healLinks("d");
-
-    assertKeepsOrListsAddedMember(sites);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"SADD set member", "SREM set member", "DEL set"})
-  void listsNoUnchangedWriteThatAClientHasRepeatedOrReplaced(String command) {
-    TakeoverScript sites = rejoinAfterUnchangedWrite("", null);
-
-    sites.runTransaction("d", command);
-    sites.healLinks("d");
-
-    assertThat(sites.listGroups("b", CONFLICT)).isEmpty();
-  }
-
-  /**
-   * Site b streams {@code replicatedCommand}, unless it is null, to site d, adds a member that only
-   * site c has removed, and rejoins site d without having replicated that write. Sites a and c stay
-   * unreachable.
-   */
-  private static TakeoverScript rejoinAfterUnchangedWrite(
-      String settings, String replicatedCommand) {
-    var sites =
-        new TakeoverScript(new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1, settings));
-    sites.runTransaction("a", "SADD set member other");
-    sites.waitUntilStreaming("a");
-    sites.cutSites("b", "d");
-    sites.runTransaction("a", "SREM set member");
-    sites.promoteIsolatedSite("b");
-    if (replicatedCommand != null) {
-      sites.deployment.network.heal(List.of("b-1"), List.of("d-1"));
-      sites.runTransaction("b", replicatedCommand);
-      sites.runForSeconds(20);
-      sites.cutSites("d");
-    }
-    sites.runTransaction("b", "SADD set member");
-    sites.deployment.awaitResult(sites.deployment.getOperations("d-1").promoteSite(false, 2));
-    sites.deployment.network.healAll();
-    sites.cutSites("a", "c");
-    sites.runForSeconds(30);
-    return sites;
-  }
-
-  private static void assertKeepsOrListsAddedMember(TakeoverScript sites) {
-    assertThat(
-            sites.runTransaction("d", "SISMEMBER set member").equals(":1")
-                || sites.listGroups("b", CONFLICT).contains("set"))
-        .withFailMessage("SADD of key=set is undone and not listed")
-        .isTrue();
-  }
-
-  @Test
-  void listsARecreatedSourcesDeleteOfAKeyThatOnlyItsSinksHave() {
+  void resetOfARecreatedSourceListsItsWrites() {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "key=old");
     sites.waitUntilStreaming("a");
@@ -209,15 +68,16 @@ class LostWriteListTest {
     sites.deployment.awaitResult(
         sites.deployment.getOperations("a-1").getCreation().createSite(true));
     sites.runForSeconds(5);
-    sites.writeKeys("a", "key");
+    sites.writeKeys("a", "key=new");
+    sites.writeKeys("a", "created=new");
     sites.promoteIsolatedSite("b");
     sites.deployment.network.healAll();
     sites.runForSeconds(20);
     sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("a", true, true));
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.listGroups("a", LOST)).containsExactly("key");
-    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.listGroups("a", LOST)).containsExactly("created", "key");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 2, 0, 0));
     assertThat(sites.readKeys("b", "key")).containsExactly("old");
   }
 

@@ -14,7 +14,7 @@ class LostWriteOrderTest {
   private final TakeoverScript sites = new TakeoverScript("");
 
   @Test
-  void adoptionKeepsAnAppliedWriteThatChangedNoByte() {
+  void sinksOlderValueDoesNotReplaceAnAppliedWriteThatChangedNoByte() {
     sites.writeKeys("a", "role=player");
     sites.runForSeconds(5);
     sites.cutSites("b");
@@ -30,6 +30,9 @@ class LostWriteOrderTest {
     assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(3, 0, 0, 0));
     sites.healLinks("b");
 
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, false)))
+        .isEqualTo(new ApplyResult(0, 3, 0, 0));
+    sites.discardWrites("c", DEFAULT);
     assertThat(sites.readKeys("c", "role")).containsExactly("player");
     assertThat(sites.readKeys("c", "{t}1", "{t}2")).containsExactly(ABSENT, ABSENT);
   }
@@ -54,15 +57,16 @@ class LostWriteOrderTest {
     sites.runTransaction("a", "SADD admins ann");
     sites.runForSeconds(5);
     sites.cutSites("b");
-    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").forcePromotion(false, 0));
     sites.runTransaction("b", "SADD admins eve");
     sites.runTransaction("a", "SREM admins eve");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
     sites.deployment.network.healAll();
-    sites.waitUntilStreaming("a");
+    sites.waitUntilStreaming("c");
 
     assertThat(sites.deployment.awaitResult(sites.getLostWrites("b").applyWrites(DEFAULT, false)))
         .isEqualTo(new ApplyResult(0, 1, 0, 0));
-    assertThat(sites.runTransaction("a", "SISMEMBER admins eve")).isEqualTo(":0");
+    assertThat(sites.runTransaction("c", "SISMEMBER admins eve")).isEqualTo(":0");
   }
 
   @Test

@@ -138,7 +138,7 @@ final class TakeoverScript {
   void promoteIsolatedSite(String site) {
     runForSeconds(5);
     cutSites("a", "b", "c");
-    deployment.awaitResult(deployment.getOperations(getNode(site)).promoteSite(false, 0));
+    deployment.awaitResult(deployment.getOperations(getNode(site)).forcePromotion(false, 0));
   }
 
   /** Reconnects site a last, so that it cannot stream its lost writes to site c. */

@@ -1,6 +1,5 @@
 package io.headwater.node;
 
-import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,11 +8,13 @@ import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.partition.PublishedView;
 import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.ApplyResult;
-import io.headwater.storage.PartitionStore;
+import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.storage.PartitionView;
 import java.util.Collections;
-import java.util.Set;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,88 +28,37 @@ class UnchangedWriteTest {
   /** Site b has the initial commands, and site c also the older ones. Commands end with ";". */
   @ParameterizedTest
   @CsvSource({
-    "SADD k a b, SREM k a;SADD k c, SADD k a, SMEMBERS k, *3 a b c, true",
-    "SADD k a, SADD k b c, SREM k b, SMEMBERS k, *2 a c, true",
-    "DEL k, HSET k a 1 b 2, HDEL k a, HKEYS k, *1 b, true",
-    "ZADD k 1 a, ZADD k 9 a 2 b, ZADD k 1 a, ZRANGE k 0 -1, *2 a b, true",
-    "SADD k a, PEXPIRE k 8000, SADD k a, SMEMBERS k, *1 a, true",
-    "DEL k, SET k v, EXPIRE k 0, EXISTS k, :0, true",
-    "DEL k, SET k v, GETEX k EXAT 1, EXISTS k, :0, true",
-    "SET k 1, SET k 2, DELIFEQ k 2, EXISTS k, :0, true",
-    "SET k 1, SET k 2, DELIFEQ k 3, GET k, 2, false",
-    "DEL k, SET k v, SREM k a, GET k, v, false",
-    "SET k 1, SET k 2 EXAT 4000000000, PERSIST k, EXPIRETIME k, :-1, false",
-    "SET k 1, SET k 2, PERSIST k, GET k, 2, false",
-    "SET k 1, SET k 2, EXPIRE k 9000;EXPIRE k 9001, GET k, 2, false",
-    "SET k 1, SET k 2, EXPIREAT k 4000000000, EXPIRETIME k, :4000000000, false",
-    "SET k 1, DEL k, GETEX k EX 9000, EXISTS k, :0, false",
+    "SADD k a b, SREM k a;SADD k c, SADD k a",
+    "SADD k a, SADD k b c, SREM k b",
+    "DEL k, HSET k a 1 b 2, HDEL k a",
+    "ZADD k 1 a, ZADD k 9 a 2 b, ZADD k 1 a",
+    "DEL k, SET k v, EXPIRE k 0",
+    "DEL k, SET k v, GETEX k EXAT 1",
+    "SET k 1, SET k 2, DELIFEQ k 2",
+    "SET k 1, SET k 2, DELIFEQ k 3",
+    "DEL k, SET k v, SREM k a",
+    "SET k 1, SET k 2 EXAT 4000000000, PERSIST k",
+    "SET k 1, SET k 2, EXPIRE k 9000;EXPIRE k 9001",
+    "SET k 1, SET k 2, EXPIRE k 9000;SET k 1;EXPIRE k 9000",
+    "SET k 1, DEL k, GETEX k EX 9000",
+    "DEL k, RPUSH k a b, LTRIM k 100 -1",
+    "DEL k, RPUSH k a b, LREM k 0 a",
+    "DEL k, ZADD k 1 a 2 b, ZREMRANGEBYSCORE k 0 9"
   })
-  void adoptionKeepsBothTheSinksValueAndTheNewerWrite(
-      String initial,
-      String older,
-      String newer,
-      String read,
-      String expectedReply,
-      boolean listsSinksValue) {
+  void sinksValueIsQuarantinedAndDoesNotUndoTheNewerWrite(
+      String initial, String older, String newer) {
     promoteLaggingSite(initial, older);
     runCommands("b", newer);
+    List<String> sourceValue = sites.readKeys("b", "k");
     sites.restartSite("b");
 
     sites.healLinks("b");
 
-    assertThat(sites.runTransaction("b", read)).isEqualTo(expectedReply);
-    assertThat(sites.runTransaction("c", read)).isEqualTo(expectedReply);
-    assertThat(sites.listWrites("b", CONFLICT)).hasSize(listsSinksValue ? 1 : 0);
-  }
-
-  @Test
-  void writeOfTheValueWinsOverTheSinksValue() {
-    promoteLaggingSite("SET k 1", "SET k 2");
-    runCommands("b", "EXPIRE k 9000;SET k 1;EXPIRE k 9000");
-
-    sites.healLinks("b");
-
-    assertThat(sites.runTransaction("c", "GET k")).isEqualTo("1");
-    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "RPUSH k a b, LTRIM k 100 -1, LLEN k",
-    "RPUSH k a b, LREM k 0 a, LLEN k",
-    "ZADD k 1 a 2 b, ZREMRANGEBYSCORE k 0 9, ZCARD k"
-  })
-  void listsARemovalByPositionInsteadOfRepeatingIt(String older, String newer, String read) {
-    promoteLaggingSite("DEL k", older);
-    runCommands("b", newer);
-
-    sites.healLinks("b");
-
-    assertThat(sites.runTransaction("c", read)).isEqualTo(":2");
-    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
-  }
-
-  @Test
-  void sinkKeepsItsValueAfterMoreCommandsThanAreRepeated() {
-    promoteLaggingSite("SADD k a", "SADD k b");
-    IntStream.range(0, 40).forEach(index -> runCommands("b", "SREM k unknown" + index));
-
-    sites.healLinks("b");
-
-    assertThat(sites.runTransaction("c", "SMEMBERS k")).isEqualTo("*2 a b");
-    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("k");
-  }
-
-  @Test
-  void sinkKeepsItsValueAtALaterSource() {
-    promoteLaggingSite("SADD k a", "SADD k b");
-    runCommands("b", "SREM k unknown");
-    sites.healLinksExcept("c");
-    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
-
-    sites.healLinks("a");
-
-    assertThat(sites.runTransaction("c", "SMEMBERS k")).isEqualTo("*2 a b");
+    assertThat(sites.runTransaction("c", "EXISTS k")).startsWith("-DIVERGED");
+    assertThat(sites.listGroups("c", UnresolvedWrite.Kind.LOST)).containsExactly("k");
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, false)))
+        .isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.readKeys("b", "k")).isEqualTo(sourceValue);
   }
 
   @ParameterizedTest
@@ -146,11 +96,13 @@ class UnchangedWriteTest {
       sites.runTransaction(
           "a", command + " {t}lock" + index, "SET {t}state" + index + " " + "x".repeat(50 << 10));
     }
-    PartitionStore store = sites.getReplica("b").getStore();
 
     sites.deployment.network.healAll();
     sites.deployment.simulator.runUntil(
         () -> {
+          PartitionView store =
+              PublishedView.createView(
+                  sites.getReplica("b").getStore(), sites.getReplica("b").getAppliedState());
           int[] finished =
               IntStream.range(0, pairCount)
                   .filter(index -> hasKey(store, "{t}state" + index))
@@ -178,7 +130,7 @@ class UnchangedWriteTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"b", "a"})
-  void adoptionRevivesNoFlushedKey(String source) {
+  void returningSinkRevivesNoFlushedKey(String source) {
     promoteLaggingSite("SET known 1", "SET unknown 1");
     flushSite(sites, "b");
     sites.healLinksExcept("c");
@@ -189,38 +141,6 @@ class UnchangedWriteTest {
     sites.healLinks(source);
 
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isZero();
-  }
-
-  @Test
-  void waitCountsNoSinkThatLacksAFlushOfAnEmptyPartition() {
-    promoteLaggingSite("DEL absent", "SET unknown 1");
-    sites.healLinksExcept("c");
-    sites.cutSites("a");
-    flushSite(sites, "b");
-    assertThat(listConfirmedSinks("b")).isEmpty();
-
-    sites.healLinksExcept("c");
-
-    assertThat(listConfirmedSinks("b")).containsExactly("a");
-  }
-
-  @Test
-  void waitCountsNoSinkThatLacksAnUnchangedWrite() {
-    promoteLaggingSite("SADD items shield", "SADD items sword");
-    sites.healLinksExcept("c");
-    sites.cutSites("a");
-    runCommands("b", "SREM items sword");
-
-    assertThat(listConfirmedSinks("b")).isEmpty();
-
-    sites.healLinksExcept("c");
-
-    assertThat(listConfirmedSinks("b")).containsExactly("a");
-  }
-
-  private Set<String> listConfirmedSinks(String site) {
-    var view = sites.deployment.getCore(site + "-1").findPartition(0).findLeaderView();
-    return view.listConfirmedSinks(view.getLeader().getState().position());
   }
 
   @Test
@@ -244,7 +164,7 @@ class UnchangedWriteTest {
                 failure -> new IllegalStateException(failure.name())));
   }
 
-  private static boolean hasKey(PartitionStore store, String key) {
+  private static boolean hasKey(PartitionView store, String key) {
     return store.getRecord(new Key(key.getBytes(UTF_8))) != null;
   }
 

@@ -7,6 +7,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SinkMessage.RestoreGroup;
 import io.headwater.replication.protocol.SourceMessage;
@@ -128,7 +129,10 @@ public final class LostWriteReceiver {
       return true;
     }
     // One equal key proves nothing: both epochs may have spent the same balance.
-    if (!writes.stream().allMatch(this::hasEqualRecord)) {
+    if (writes.stream().allMatch(this::hasEqualRecord)) {
+      // Another site may list an earlier lost write of these keys.
+      writes.forEach(write -> MissedRemovals.recordRemoval(context, Statements.getKey(write)));
+    } else {
       boolean permitted =
           overwrite
               ? !group.unconfirmed() || writes.stream().allMatch(this::hasBaseRecord)
@@ -190,14 +194,16 @@ public final class LostWriteReceiver {
 
   /**
    * A write that changes no byte leaves a row of {@link MissedRemovals} only at the source that
-   * made it, and only from its takeover until the sink has released them.
+   * made it, and only from its takeover until the sink has released them. An epoch outside the
+   * lineage may have run beside an earlier source.
    */
   private boolean hasRecordedAllWritesAfter(int slotGroup, Version version) {
     ReplicationState state = context.state();
+    List<Long> epochs =
+        state.history.listLineage(slotGroup).stream().map(History.Branch::epoch).toList();
     return !sink.tombstonesReleased
-        && state.history.listLineage(slotGroup).stream()
-            .allMatch(
-                branch ->
-                    branch.epoch() <= version.epoch() || state.takeover.isOwnEpoch(branch.epoch()));
+        && epochs.contains(version.epoch())
+        && epochs.stream()
+            .allMatch(epoch -> epoch <= version.epoch() || state.takeover.isOwnEpoch(epoch));
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param divergence null unless the state that will replace the group does not derive from its
  *     position
  * @param inexact whether a release through 0.3.0 has applied some, but not all, of the changes
- *     between the coverage and {@code position}
+ *     between the coverage and {@code position}, or that position is from another deployment
  * @param shownPosition while the partition does not serve as a sink, the position at which it last
  *     did
  * @param tombstoneHorizon through this position, a repair or a restore may have omitted tombstones
@@ -66,5 +66,17 @@ public record GroupState(
   /** Returns the state of a group that is exact at the position of its coverage. */
   public static GroupState createExact(HistoryPosition shownPosition, Version tombstoneHorizon) {
     return new GroupState(null, null, false, shownPosition, tombstoneHorizon);
+  }
+
+  /**
+   * Returns the state of a group that shares no position with its source, and lists all its keys.
+   */
+  public static GroupState createForeign(HistoryPosition position) {
+    return new GroupState(
+        position,
+        new Divergence(HistoryPosition.ZERO, /* shownPositionLost= */ false),
+        /* inexact= */ true,
+        HistoryPosition.ZERO,
+        Version.ZERO);
   }
 }
