@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,6 @@ final class LostWriteRequests {
   private final Incidents incidents;
   private final Deque<Runnable> waitingRequests = new ArrayDeque<>();
   private final Supplier<@Nullable InboundSession> currentSession;
-  private final BooleanSupplier acceptingWrites;
   private @Nullable LostWriteRestore restore;
 
   /** That of {@link #restore}, if this site is the source. */
@@ -53,11 +51,7 @@ final class LostWriteRequests {
   /** The last apply or discard. Only one runs at a time. */
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
-  LostWriteRequests(
-      LeaderContext context,
-      Supplier<@Nullable InboundSession> currentSession,
-      BooleanSupplier acceptingWrites) {
-    this.acceptingWrites = acceptingWrites;
+  LostWriteRequests(LeaderContext context, Supplier<@Nullable InboundSession> currentSession) {
     this.currentSession = currentSession;
     this.context = context;
     this.incidents = context.state().incidents;
@@ -82,8 +76,7 @@ final class LostWriteRequests {
     } else if (restore.needsSession() && isSource()) {
       closeLocalScope();
       localScope = new SessionScope(context);
-      restore.attachLocalSource(
-          LostWriteReceiver.createLocal(context), acceptingWrites, localScope);
+      restore.attachLocalSource(LostWriteReceiver.createLocal(context), localScope);
     } else if (restore.needsSession() && session != null && sourceLive) {
       session.attachRestore(restore);
     }

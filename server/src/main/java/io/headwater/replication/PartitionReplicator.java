@@ -78,8 +78,7 @@ final class PartitionReplicator implements LeaderListener {
     restore = new PartitionRestore(context);
     repairs = new GroupRepairs(context);
     repairFinisher = new RepairFinisher(leader, new DivergedKeys(context), context::commitState);
-    lostWrites =
-        new LostWriteRequests(context, this::findInboundSession, () -> getWriteFailure() == null);
+    lostWrites = new LostWriteRequests(context, this::findInboundSession);
     dispatcher = new PacketDispatcher(context, this::getRole);
     status = new StatusReporter(context, this::getRole, this);
     view = new LeaderView(context, this::getRole);

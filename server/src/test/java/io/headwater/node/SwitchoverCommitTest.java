@@ -44,7 +44,7 @@ class SwitchoverCommitTest {
     sites.healLinks("b");
     var source = sites.deployment.getCore("b-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(source).epoch;
-    var committed = new SiteDirective(101, epoch + 1, "c", null, false, List.of(), List.of());
+    var committed = new SiteDirective(101, epoch + 1, "c", 0, false, List.of(), List.of());
     SourceSessions.replaceDirectiveOfAdmission(source, committed);
 
     var _ = sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, false);

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.ReplayableWrite;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftConfig;
 import io.headwater.raft.RaftHost;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.runtime.HeapBudget;
@@ -28,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -157,23 +154,7 @@ public final class PartitionHarness {
       }
 
       @Override
-      public boolean isEveryDeleteRecorded() {
-        return false;
-      }
-
-      @Override
-      public void beforeWrite(Key key) {}
-
-      @Override
-      public void onMissedRemoval(Key key) {}
-
-      @Override
-      public void onReplayableWrite(Key key, KeyMetadata previous, ReplayableWrite write) {}
-
-      @Override
-      public long estimateEvidenceBytes(Map<Key, ReplayableWrite> writes) {
-        return 0;
-      }
+      public void onUnchangedWrite(Key key) {}
 
       @Override
       public void onFlush() {}

@@ -27,7 +27,6 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,8 +125,7 @@ public final class LostWriteRestore {
   }
 
   /** Runs at a site that is the source itself, until {@code scope} closes. */
-  public void attachLocalSource(
-      LostWriteReceiver receiver, BooleanSupplier acceptingWrites, SessionScope scope) {
+  public void attachLocalSource(LostWriteReceiver receiver, SessionScope scope) {
     attachSender(
         (restore, statements) -> receiver.applyGroups(restore, statements, this::receiveReply),
         scope);
