@@ -45,7 +45,8 @@ public final class EpochTransitions {
     closeUnforkedPeriods(context, directive);
     if (context.leader().getState().role() == Role.SOURCE) {
       fenceSource(context, directive);
-    } else if (listLaterEpochs(state, directive).anyMatch(known -> isForced(state, known))) {
+    } else if (listLaterEpochs(state, directive).anyMatch(known -> isForced(state, known))
+        || leavesForcedEpoch(state, directive)) {
       // That source may have acknowledged writes while this site still followed the old one.
       state.sink.completeThroughMillis = 0;
     }
@@ -289,6 +290,13 @@ public final class EpochTransitions {
             later.stream(),
             Stream.of(
                 new KnownEpoch(directive.epoch(), directive.sourceSite(), 0, /* forced= */ true)));
+  }
+
+  /** A rival of a forced epoch may have had a lower one, and may have raised that since. */
+  private static boolean leavesForcedEpoch(ReplicationState state, SiteDirective directive) {
+    return !directive.sourceSite().equals(state.sourceSite)
+        && directive.knownEpochs().stream()
+            .anyMatch(known -> known.epoch() == state.epoch && known.forced());
   }
 
   /**
