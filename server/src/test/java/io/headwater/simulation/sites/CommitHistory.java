@@ -90,6 +90,10 @@ final class CommitHistory {
     return listLogs(site).stream().allMatch(partitionLog -> partitionLog.hasData);
   }
 
+  boolean hasQuarantinedKey(Site site) {
+    return keys.values().stream().anyMatch(key -> key.isQuarantined(site));
+  }
+
   /** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
     site.dataLossNanos = log.getNanoTime();
@@ -184,13 +188,17 @@ final class CommitHistory {
     if (state.getPromise() != previous.getPromise()) {
       promotions.checkPromise(partitionLog, state.getPromise());
     }
-    if (partitionLog.site.resetRequested && state.hasStartedResetSince(previous)) {
+    boolean startsServing = state.isServing() && !previous.isServing();
+    // The reset of a learner that is a copy already only admits it.
+    if ((partitionLog.site.resetRequested && state.hasStartedResetSince(previous))
+        || (partitionLog.resetRequested && startsServing && previous.isLearner())) {
       log.countEvent("resets started");
       partitionLog.resetInProgress = true;
       partitions.get(partitionLog.partition).keys.stream()
           .forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
-    if (state.isServing() && !previous.isServing()) {
+    if (startsServing) {
+      partitionLog.resetRequested = false;
       log.countEvent(partitionLog.hasData ? "rejoins" : "first fullsyncs");
     }
     if (state.getRole() == Role.SOURCE && previous.getRole() != Role.SOURCE) {

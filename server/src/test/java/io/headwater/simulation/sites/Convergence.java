@@ -28,9 +28,6 @@ final class Convergence {
   private static final Duration MAX_LAG = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A removed node can exit before it answers; the query is then repeated. */
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
-
   private final Deployment deployment;
   private final CommitHistory history;
   private final RecoveryRunbook runbook;
@@ -74,7 +71,7 @@ final class Convergence {
             .ifPresent(_ -> deployment.log.countEvent("lost-write applications"));
         compareRecords();
       }
-      if (hasQuarantinedKey(site)) {
+      if (history.hasQuarantinedKey(site)) {
         discardQuarantinedKeys(site);
       }
     }
@@ -84,15 +81,9 @@ final class Convergence {
     deployment.log.throwIfViolated();
   }
 
-  private boolean hasQuarantinedKey(Site site) {
-    return history.partitions.stream()
-        .flatMap(partition -> partition.keys.stream())
-        .anyMatch(key -> key.isQuarantined(site));
-  }
-
   private void discardQuarantinedKeys(Site site) {
     var discard = deployment.operator.discardLostWrites(site, /* partial= */ false);
-    if (deployment.operator.awaitResult(discard).isEmpty() || hasQuarantinedKey(site)) {
+    if (deployment.operator.awaitResult(discard).isEmpty() || history.hasQuarantinedKey(site)) {
       deployment.log.reportViolation(
           Convergence.class,
           "%s still refuses keys after lost-writes discard: %s".formatted(site, discard));
@@ -129,13 +120,7 @@ final class Convergence {
 
   private boolean isStreaming() {
     boolean idle = deployment.operator.isIdle();
-    Map<Site, SiteStatus> statuses = new LinkedHashMap<>();
-    for (Site site : deployment.sites) {
-      deployment
-          .operator
-          .awaitResult(deployment.operator.requestStatus(site), QUERY_TIMEOUT)
-          .ifPresent(status -> statuses.put(site, status));
-    }
+    Map<Site, SiteStatus> statuses = runbook.requestStatuses();
     source = runbook.findSource(statuses);
     obstacle = findObstacle(statuses);
     if (obstacle != null) {
@@ -149,15 +134,14 @@ final class Convergence {
   /** Returns null if all sites report one source, whose sinks are all current voters. */
   private String findObstacle(Map<Site, SiteStatus> statuses) {
     if (source == null) {
-      return "no site accepts writes: "
-          + statuses.values().stream().map(Convergence::describeStatus).toList();
+      return "no site accepts writes: " + describeStatuses(statuses);
     }
     SiteStatus status = statuses.get(source);
     if (status.draining()
         || status.sinks().size() < deployment.sites.size() - 1
-        || (status.promotion() != null && status.promotion().revocable())
+        || RecoveryRunbook.isRevocable(status)
         || !status.sinks().stream().allMatch(sink -> sink.member() && isCurrent(sink.progress()))) {
-      return statuses.values().stream().map(Convergence::describeStatus).toList().toString();
+      return describeStatuses(statuses);
     }
     for (Site site : deployment.sites) {
       SiteStatus own = statuses.get(site);
@@ -178,6 +162,10 @@ final class Convergence {
     return null;
   }
 
+  static String describeStatuses(Map<Site, SiteStatus> statuses) {
+    return statuses.values().stream().map(Convergence::describeStatus).toList().toString();
+  }
+
   private static String describeStatus(SiteStatus status) {
     return "%s %s of epoch=%s source=%s voter=%b%s%s%s %s"
         .formatted(
@@ -187,7 +175,7 @@ final class Convergence {
             status.source(),
             status.voter(),
             status.draining() ? " draining" : "",
-            status.promotion() != null && status.promotion().revocable() ? " revocable" : "",
+            RecoveryRunbook.isRevocable(status) ? " revocable" : "",
             status.waiting() == null ? "" : " " + status.waiting(),
             status.upstream() != null
                 ? describeProgress(status.upstream())
@@ -218,7 +206,7 @@ final class Convergence {
             .awaitResult(
                 deployment.operator.submitCommand(
                     site, operations -> operations.getMembership().listNodes(false)),
-                QUERY_TIMEOUT)
+                RecoveryRunbook.QUERY_TIMEOUT)
             .orElse(null);
     obstacle = "%s runs the nodes %s and reports %s".formatted(site, site.nodes, list);
     return site.joiningNode == null

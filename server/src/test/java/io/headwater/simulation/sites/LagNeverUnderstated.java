@@ -14,10 +14,12 @@ import java.util.stream.Stream;
  * Promise 5, first half. A sink holds every write that the source of the reported epoch had
  * acknowledged at the reported {@code complete_through}, and at the time of the report minus the
  * reported lag, and lacks at most {@code pending_writes} of those acknowledged before the request.
- * A time that survives a restart is a wall-clock time, so jumps of some clocks are tolerated; see
- * {@link PartitionHistory#getClockToleranceNanos}. Offsets between sites get no tolerance. A source
- * cannot know that a sink has lost its disks before it hears from it; until then its report may
- * advance to the first write after the loss.
+ * Neither offsets between sites nor jumps of a clock excuse a report, but a process cannot measure
+ * a jump below {@code ClockOffset.MAX_ERROR_MILLIS}.
+ *
+ * <p>A source cannot know that a sink has lost its disks before it hears from it; until then its
+ * report may advance to the first write after the loss. Its reports about a sink on older disks are
+ * exempt, and so are the writes that a source made before its disks were rolled back.
  */
 final class LagNeverUnderstated {
   private final Deployment deployment;
@@ -41,7 +43,7 @@ final class LagNeverUnderstated {
     }
     for (SiteStatus.Sink sink : status.sinks()) {
       deployment.sites.stream()
-          .filter(site -> site.name.equals(sink.name()))
+          .filter(site -> site.name.equals(sink.name()) && site.rollbackNanos < 0)
           .forEach(
               site -> {
                 checkProgress(reporter, site, status.epochId(), sink.progress(), sink);
@@ -67,7 +69,7 @@ final class LagNeverUnderstated {
         for (KeyHistory key : partition.keys) {
           Stream.iterate(epoch.findLastWrite(key), write -> write.parent)
               .takeWhile(write -> write.parent != null && !write.isReceivedBy(sinkLog))
-              .filter(write -> write.acknowledgedNanos < requestNanos)
+              .filter(write -> write.acknowledgedNanos < requestNanos && !write.precedesRollback())
               .filter(write -> lossKnown || write.committedNanos > sink.dataLossNanos)
               .forEach(missing::add);
         }
@@ -152,11 +154,20 @@ final class LagNeverUnderstated {
         for (KeyHistory key : partition.keys) {
           SourceWrite write =
               epoch.findLastWrite(key).findAcknowledgedWrite(timeNanos - toleranceNanos);
-          if (write != null && !write.isReceivedBy(partition.logs.get(sink.index))) {
+          if (write != null
+              && !write.precedesRollback()
+              && !write.isReceivedBy(partition.logs.get(sink.index))) {
             reportViolation(
-                "%s reports %s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
+                "%s reports state=%s (%s) and completeness through %.3f s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
                     .formatted(
-                        reporter, progress, epochId, sink, write, write.acknowledgedNanos / 1e9));
+                        reporter,
+                        progress.state(),
+                        progress.cause(),
+                        timeNanos / 1e9,
+                        epochId,
+                        sink,
+                        write,
+                        write.acknowledgedNanos / 1e9));
           }
         }
       }

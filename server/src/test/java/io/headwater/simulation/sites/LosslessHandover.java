@@ -10,9 +10,19 @@ import java.util.concurrent.CompletableFuture;
 final class LosslessHandover {
   private LosslessHandover() {}
 
-  /** Moves the role of {@code source}, whose sinks are streaming, to one of them under load. */
+  /**
+   * Moves the role of {@code source}, whose sinks are streaming, to one without a quarantined key,
+   * under load.
+   */
   static void checkHandover(Deployment deployment, Site source) {
-    Site target = RunParameters.pickElement(deployment.random, deployment.getOtherSites(source));
+    List<Site> targets =
+        deployment.getOtherSites(source).stream()
+            .filter(site -> !deployment.history.hasQuarantinedKey(site))
+            .toList();
+    if (targets.isEmpty()) {
+      return;
+    }
+    Site target = RunParameters.pickElement(deployment.random, targets);
     List<EpochHistory> formerEpochs =
         deployment.history.partitions.stream()
             .map(

@@ -231,6 +231,7 @@ final class Operator {
     deployment.log.traceEvent(() -> source + " resets " + sink + ", force=" + force);
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
+    deployment.history.listLogs(sink).forEach(log -> log.resetRequested = true);
     deployment.history.quorumOverridden |= force;
     return trackTakeover(
         submitAction(

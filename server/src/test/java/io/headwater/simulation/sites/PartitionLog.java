@@ -39,6 +39,9 @@ final class PartitionLog {
 
   long maxQueueRowBytes;
 
+  /** Whether an operator has run {@code sink reset} since the partition last began to serve. */
+  boolean resetRequested;
+
   /** Whether the partition has started a {@code sink reset} and has not served since. */
   boolean resetInProgress;
 

@@ -6,8 +6,10 @@ import io.headwater.replication.state.ReplicationStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 final class RecoveryRunbook {
   /** A command that {@code site} has to run, for {@code target}. */
   private record Request(Site site, Site target, WaitCause.Command command) {}
+
+  /** A removed node can exit before it answers; the query is then repeated. */
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
   /** A status may ask for a command while the sites are still resolving the cause by themselves. */
   private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
@@ -37,14 +42,23 @@ final class RecoveryRunbook {
     operator = deployment.operator;
   }
 
-  /** Runs the commands that {@code statuses} call for. The map has the sites that have answered. */
+  /** Returns the status of each site that answers. */
+  Map<Site, SiteStatus> requestStatuses() {
+    Map<Site, SiteStatus> statuses = new LinkedHashMap<>();
+    for (Site site : deployment.sites) {
+      operator
+          .awaitResult(operator.requestStatus(site), QUERY_TIMEOUT)
+          .ifPresent(status -> statuses.put(site, status));
+    }
+    return statuses;
+  }
+
+  /** Runs the commands that {@code statuses} call for. */
   void runCommands(Map<Site, SiteStatus> statuses) {
     currentRequests.clear();
     Site source = findSource(statuses);
     if (source != null) {
-      deployment
-          .getOtherSites(source)
-          .forEach(sink -> recoverSink(source, sink, statuses.get(source)));
+      deployment.getOtherSites(source).forEach(sink -> recoverSink(source, sink, statuses));
     } else {
       for (Site site : statuses.keySet()) {
         WaitCause waiting = findMissingSource(statuses.get(site));
@@ -57,18 +71,18 @@ final class RecoveryRunbook {
     requestStartNanos.keySet().retainAll(currentRequests);
   }
 
-  /** Returns the writable site with the highest epoch, or null. */
+  /** Returns the writable site with the highest epoch, a majority's if there is one, or null. */
   Site findSource(Map<Site, SiteStatus> statuses) {
-    Site source = null;
-    for (Site site : statuses.keySet()) {
-      if (statuses.get(site).acceptingWrites()
-          && (source == null
-              || history.getLog(site, 0).position.epoch()
-                  > history.getLog(source, 0).position.epoch())) {
-        source = site;
-      }
-    }
-    return source;
+    return statuses.keySet().stream()
+        .filter(site -> statuses.get(site).acceptingWrites())
+        .max(
+            Comparator.comparing((Site site) -> !isRevocable(statuses.get(site)))
+                .thenComparingLong(site -> history.getLog(site, 0).position.epoch()))
+        .orElse(null);
+  }
+
+  static boolean isRevocable(SiteStatus status) {
+    return status.promotion() != null && status.promotion().revocable();
   }
 
   /** The operator knows that a source has lost its disks; no status can tell that from a cut. */
@@ -100,12 +114,15 @@ final class RecoveryRunbook {
     return true;
   }
 
-  private void recoverSink(Site source, Site sink, SiteStatus status) {
-    SiteStatus.Sink report =
-        status.sinks().stream()
-            .filter(other -> other.name().equals(sink.name))
-            .findFirst()
-            .orElse(null);
+  private static SiteStatus.Sink findSink(SiteStatus status, Site sink) {
+    return status.sinks().stream()
+        .filter(report -> report.name().equals(sink.name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void recoverSink(Site source, Site sink, Map<Site, SiteStatus> statuses) {
+    SiteStatus.Sink report = findSink(statuses.get(source), sink);
     if (report == null) {
       requireCause(
           hasMembershipChange() || history.mayDiverge(), "sink add", source + " lacks " + sink);

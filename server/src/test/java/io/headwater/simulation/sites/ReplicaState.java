@@ -116,6 +116,10 @@ final class ReplicaState {
     return getReplicationState().sourceSite;
   }
 
+  boolean isLearner() {
+    return getReplicationState().learner;
+  }
+
   boolean isServing() {
     return getRole() != Role.REJOINING
         && ReplicationStateReader.FORMAT.hasData(header.replicationState());

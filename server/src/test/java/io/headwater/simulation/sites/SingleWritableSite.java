@@ -3,10 +3,11 @@ package io.headwater.simulation.sites;
 import io.headwater.cluster.model.SiteStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * While one link stays cut or sinks stay paused, the sites agree on exactly one that accepts
- * writes.
+ * writes. An interrupted promotion may need the commands of {@link RecoveryRunbook}.
  */
 final class SingleWritableSite {
   private static final int MAX_POLL_COUNT = 60;
@@ -16,7 +17,8 @@ final class SingleWritableSite {
 
   /** Call this when all other faults end. It heals the link before it returns. */
   static void checkWithCutLink(Deployment deployment) {
-    if (hasEmptyOrRemovedSite(deployment)) {
+    // Two sites have no other path.
+    if (deployment.sites.size() == 2 || hasEmptyOrRemovedSite(deployment)) {
       return;
     }
     Site first = RunParameters.pickElement(deployment.random, deployment.sites);
@@ -46,26 +48,28 @@ final class SingleWritableSite {
   }
 
   private static void waitForSingleSource(Deployment deployment, String condition) {
+    var runbook = new RecoveryRunbook(deployment);
+    Map<Site, SiteStatus> statuses = Map.of();
     List<Site> writableSites = List.of();
     for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
       deployment.runFor(POLL_INTERVAL);
       boolean idle = deployment.operator.isIdle();
+      statuses = runbook.requestStatuses();
       writableSites =
-          deployment.sites.stream().filter(site -> isWritable(deployment.operator, site)).toList();
+          statuses.entrySet().stream()
+              .filter(entry -> entry.getValue().acceptingWrites())
+              .map(Map.Entry::getKey)
+              .toList();
+      if (writableSites.isEmpty()) {
+        runbook.runCommands(statuses);
+      }
       if (idle && writableSites.size() == 1) {
         return;
       }
     }
     deployment.log.reportViolation(
         SingleWritableSite.class,
-        "while %s, the writable sites are %s; expected one, and no running command"
-            .formatted(condition, writableSites));
-  }
-
-  private static boolean isWritable(Operator operator, Site site) {
-    return operator
-        .awaitResult(operator.requestStatus(site))
-        .filter(SiteStatus::acceptingWrites)
-        .isPresent();
+        "while %s, the writable sites are %s; expected one, and no running command: %s"
+            .formatted(condition, writableSites, Convergence.describeStatuses(statuses)));
   }
 }

@@ -42,9 +42,6 @@ final class Site {
 
   long maxClockOffsetMillis;
 
-  /** How many monotonic clocks the site has had: one for each boot of each node. */
-  int bootCount;
-
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
 
@@ -94,11 +91,10 @@ final class Site {
     return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
   }
 
-  /** Returns the size of the clock jumps that no single monotonic clock can have measured. */
+  /** Returns the size of the site's clock jumps that a process cannot measure. */
   long getClockSpreadNanos() {
-    long spreadMillis = maxClockOffsetMillis - minClockOffsetMillis;
     return TimeUnit.MILLISECONDS.toNanos(
-        bootCount > 1 ? spreadMillis : Math.min(spreadMillis, ClockOffset.MAX_ERROR_MILLIS));
+        Math.min(maxClockOffsetMillis - minClockOffsetMillis, ClockOffset.MAX_ERROR_MILLIS));
   }
 
   /** Returns a random node that is running and not paused, or null. */

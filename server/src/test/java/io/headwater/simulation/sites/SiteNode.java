@@ -86,7 +86,6 @@ final class SiteNode {
       process.inheritMonotonicClock(previous);
     } else {
       poweredOn = true;
-      site.bootCount++;
     }
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
     SimulatedProcess owner = process;

@@ -145,7 +145,7 @@ final class SourceRecorder {
 
   /** The batch contradicts the recorded {@code write}, which only older disks can cause. */
   private void reuseSequence(SourceWrite write) {
-    if (write.committedNanos > log.site.rollbackNanos) {
+    if (!write.precedesRollback()) {
       reportViolation("lacks the committed " + write);
     }
     history.log.countEvent("versions reused after a rollback");

@@ -120,6 +120,11 @@ final class SourceWrite {
     return write;
   }
 
+  /** Returns whether the disks of {@link #site} were rolled back after this write. */
+  boolean precedesRollback() {
+    return committedNanos <= site.rollbackNanos;
+  }
+
   boolean isRepetition() {
     return !repeatedWrites.isEmpty();
   }
