@@ -15,3 +15,8 @@
 - **Test.** `LostWriteListTest.countsTheKeysThatAFormerLeaderHasDiscarded` failed with `expected: 1L but was: 0L`.
 - **Cost.** Two status calls. If the second fails too, the count can still be too low.
   `DiscardCountTest.countsTheDiscardedKeysIfTheNextLeaderFailsToo` is the expected failure.
+
+## Counts in the log
+
+- **Fix.** Each command has an identifier, and the entry that removes rows stores its running counts. The coordinator's status calls are gone, and with them both costs above.
+- **Test.** `DiscardCountTest` passes, and fails with 0 keys if the stored counts are ignored.

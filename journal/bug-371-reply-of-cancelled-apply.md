@@ -7,3 +7,4 @@
 - **Test.** `CancelledApplyTest`; both tests were seen failing.
 - **Cost.** One round trip before the next command. During a cut, `discard` is permitted although the unanswered page may have been applied.
 - **Open.** That `discard` counts a write that is at the source (`discardDuringACutCountsNoAppliedWrite`, an expected failure). Refusing it would keep the list until the source returns.
+- **Closed.** `discard` now counts the groups in `SENT_GROUPS` as `unknown_outcome_count`, and that test passes.

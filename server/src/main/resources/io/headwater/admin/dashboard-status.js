@@ -5,7 +5,8 @@
  * @typedef {{state: string, cause: string, lag_seconds: number, complete_through: string,
  *   fullsync_progress: number, replay_progress?: number, pending_writes?: number, queue_bytes?: number,
  *   lag_cause?: string, link_mbps?: number, required_link_mbps?: number, catch_up_seconds?: number,
- *   lost_write_count: number, conflict_count: number, waiting?: {cause: string}}} Progress
+ *   lost_write_count: number, conflict_count: number, quarantined_key_count: number,
+ *   waiting?: {cause: string}}} Progress
  * @typedef {{site: string, connected: boolean, failure?: {kind: string, cause: string},
  *   round_trip_seconds: number, saturated: boolean}} Link
  * @typedef {{name: string, zone: string, client_address: string, admin_address: string,
@@ -199,7 +200,8 @@ function renderNodes(status, stale) {
  */
 const isBeyondView = (status, node) => !status.reaches_majority && !node.reachable && !node.refusal;
 
-/** @type {(status: SiteStatus, field: "lost_write_count" | "conflict_count", label: string) => string[]} */
+/** @type {(status: SiteStatus, field: "lost_write_count" | "conflict_count" | "quarantined_key_count",
+ *   label: string) => string[]} */
 function describeUnresolvedKeys(status, field, label) {
   const ownCount = status.sinks.reduce((count, sink) => count - sink[field], status[field]);
   return [{name: status.site, count: ownCount}, ...status.sinks.map(sink => ({name: sink.name, count: sink[field]}))]
@@ -225,6 +227,7 @@ function renderAlerts(status) {
     ...(status.draining ? ["Writes are refused because a switchover is in progress."] : []),
     ...describeUnresolvedKeys(status, "lost_write_count", "lost writes"),
     ...describeUnresolvedKeys(status, "conflict_count", "conflicts"),
+    ...describeUnresolvedKeys(status, "quarantined_key_count", "lost writes that reads refuse"),
   ];
   setChildren("alerts",
       ...(status.reaches_majority ? [] : [createElement("p", "error",
