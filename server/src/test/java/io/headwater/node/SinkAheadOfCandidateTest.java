@@ -127,7 +127,9 @@ class SinkAheadOfCandidateTest {
       assertThat(sites.readKeys("c", "key")).isEqualTo(shownValues);
     } else {
       assertThat(tryRead("c", "key")).isEqualTo(Failure.DIVERGED);
-      assertThat(sites.listGroups("c", LOST)).contains("key");
+      assertThat(sites.listWrites("c", LOST))
+          .extracting(write -> new String(write.key(), UTF_8))
+          .contains("key");
     }
     assertThat(sites.readKeys("c", "{key}untouched")).containsExactly(ABSENT);
     sites.discardWrites("c", WriteSelection.DEFAULT);

@@ -24,7 +24,21 @@ final class ClockStepTest {
     sites.runForSeconds(5);
 
     assertThat(getSinkLagSeconds()).isGreaterThan(OUTAGE_SECONDS);
-    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
+    assertThat(sites.forcePromotion(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
+  }
+
+  @Test
+  void stepDuringARebootHidesNoLag() {
+    writeDuringOutage(1);
+    SiteNode node = sites.findLeader(sites.siteB);
+    node.losePower();
+    node.jumpClock(STEP_MILLIS);
+    node.startProcess();
+    sites.runForSeconds(5);
+
+    assertThat(getSinkLagSeconds()).isGreaterThan(OUTAGE_SECONDS + 5);
+    sites.checkConvergence();
+    assertThat(getSinkLagSeconds()).isLessThan(2);
   }
 
   @Test
@@ -50,7 +64,8 @@ final class ClockStepTest {
     node.disk.setFull(true);
     sites.deployment.healLink(sites.siteB, sites.siteC);
     sites.runForSeconds(5);
-    assertThat(sites.getStatus(sites.siteB).upstream().cause()).isEqualTo("the epoch is changing");
+    assertThat(sites.getLog(sites.siteB).position.epoch())
+        .isLessThan(sites.getLog(sites.siteC).position.epoch());
 
     node.jumpClock(STEP_MILLIS);
 
@@ -75,10 +90,10 @@ final class ClockStepTest {
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
     sites.runForSeconds(1);
-    Instant timeBeforeStep = sites.getWallTime(sites.siteB);
+    Instant timeBeforeStep = sites.getWallTime(sites.siteA);
     sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.findLeader(sites.siteB).jumpClock(STEP_MILLIS);
-    Instant timeAfterStep = sites.getWallTime(sites.siteB);
+    sites.findLeader(sites.siteA).jumpClock(STEP_MILLIS);
+    Instant timeAfterStep = sites.getWallTime(sites.siteA);
     sites.writeKey(sites.siteA, sites.getKey(1));
 
     sites.checkConvergence();
@@ -129,7 +144,7 @@ final class ClockStepTest {
     sites.runForSeconds(5);
 
     assertThat(getSinkLagSeconds()).isBetween(OUTAGE_SECONDS + 5.0, OUTAGE_SECONDS + 7.0);
-    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
+    assertThat(sites.forcePromotion(sites.siteB, 0).lossWindow().start()).isBefore(writeTime);
   }
 
   @Test

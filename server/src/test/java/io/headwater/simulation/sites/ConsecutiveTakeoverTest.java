@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
-import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +17,7 @@ final class ConsecutiveTakeoverTest {
   private ScriptedSites sites;
 
   @Test
-  void offersNoDeleteOfARolledBackTransaction() {
+  void rolledBackTransactionLeavesNoDelete() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
     int transfer = transferBalance();
@@ -30,78 +29,34 @@ final class ConsecutiveTakeoverTest {
     rejoinSite(sites.siteA, sites.siteB);
 
     assertThat(sites.readKey(sites.siteB, sites.getAccount(0))).isEqualTo(transfer);
-    assertThat(sites.listLostWrites(sites.siteA)).contains(ABSENT);
+    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(transfer);
     sites.checkConvergence();
   }
 
   @Test
-  void offersNothingThatAnUnfinishedRejoinHasHiddenFromReaders() {
+  void unfinishedRejoinLeavesNothingOfItsSource() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
     int transfer = transferBalance();
     promoteIsolatedSite(sites.siteB, 1);
     sites.writeKey(sites.siteA, sites.getKey(0));
-    int update = sites.writeKey(sites.siteB, sites.getAccount(0));
+    sites.writeKey(sites.siteB, sites.getAccount(0));
     dropMessages(SourceMessage.Check.class);
     sites.connectOnly(sites.siteA, sites.siteB);
-    waitUntilStored(sites.siteA, sites.getAccount(0), update);
+    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+    sites.runForSeconds(2);
 
     promoteIsolatedSite(sites.siteC, 2);
     rejoinSite(sites.siteA, sites.siteC);
 
     assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
     assertThat(sites.listLostWrites(sites.siteA)).contains(transfer);
-    assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
-    sites.checkConvergence();
-  }
-
-  @Test
-  void reportsAConflictAgainIfTheWriteThatWonItIsLost() {
-    sites = ScriptedSites.startSites(1);
-    sites.isolateSite(sites.siteB);
-    transferBalance();
-    sites.runForSeconds(1);
-    sites.isolateSite(sites.siteA);
-    promoteIsolatedSite(sites.siteC, 1);
-    int transfer = sites.transferBalance(sites.siteC, sites.getAccount(0), sites.getAccount(2));
-    promoteIsolatedSite(sites.siteB, 2);
-    sites.writeKey(sites.siteB, sites.getAccount(0));
-    sites.connectOnly(sites.siteB, sites.siteC);
-    waitUntilStored(sites.siteB, sites.getAccount(2), transfer);
-
-    promoteIsolatedSite(sites.siteA, 3);
-    rejoinSite(sites.siteB, sites.siteA);
-
-    assertThat(sites.readKey(sites.siteA, sites.getAccount(2))).isEqualTo(transfer);
-    assertThat(sites.deployment.operator.listWrites(sites.siteA, UnresolvedWrite.Kind.CONFLICT))
-        .isNotEmpty();
-    sites.checkConvergence();
-  }
-
-  @Test
-  void adoptsALostWriteThatWasBasedOnAnAdoptedChange() {
-    sites = ScriptedSites.startSitesWithoutTombstones();
-    transferBalance();
-    sites.runForSeconds(1);
-    sites.isolateSite(sites.siteB);
-    int update = sites.writeKey(sites.siteA, sites.getAccount(0));
-    promoteIsolatedSite(sites.siteB, 1);
-    sites.connectOnly(sites.siteB, sites.siteC);
-    waitUntilStored(sites.siteB, sites.getAccount(0), update);
-    sites.isolateAllSites();
-    int merge = mergeAccounts(sites.siteB, 0, 1);
-
-    promoteIsolatedSite(sites.siteA, 2);
-    rejoinSite(sites.siteB, sites.siteA);
-
-    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(merge);
-    assertThat(sites.readKey(sites.siteA, sites.getAccount(1))).isEqualTo(ABSENT);
     sites.checkConvergence();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, RunParameters.LARGE_BOUND})
-  void offersNoCreationThatFollowsTheDeleteOfASkippedTransaction(long tombstoneMaxBytes) {
+  void showsNoCreationThatFollowsTheDeleteOfASkippedTransaction(long tombstoneMaxBytes) {
     sites =
         ScriptedSites.startSites(
             RunParameters.createDefault(1, 1, 12).withBounds(1024, tombstoneMaxBytes));
@@ -125,7 +80,7 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
-  void adoptsAPurgedDeleteOfAKeyForWhichTheSinkHasAnOlderTombstone() {
+  void refusesAKeyWithAPurgedDeleteAndAnOlderTombstone() {
     startSitesWithFewTombstones();
     transferBalance();
     // Site B keeps this tombstone, because site C never confirms it.
@@ -137,7 +92,7 @@ final class ConsecutiveTakeoverTest {
     sites.isolateSite(sites.siteB);
     waitUntilStored(sites.siteC, sites.getAccount(0), transferBalance());
     sites.isolateAllSites();
-    int merge = mergeAccounts(sites.siteA, 1, 0);
+    mergeAccounts(sites.siteA, 1, 0);
     overflowTombstones();
     // A new epoch has no change index, so fullsync does not mention the deleted key.
     promoteIsolatedSite(sites.siteA, 1);
@@ -146,63 +101,12 @@ final class ConsecutiveTakeoverTest {
     promoteIsolatedSite(sites.siteC, 2);
     rejoinSite(sites.siteB, sites.siteC);
 
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(1))).isEqualTo(merge);
+    assertThat(sites.isDiverged(sites.siteB, sites.getAccount(0))).isTrue();
+    assertThat(sites.isDiverged(sites.siteB, sites.getAccount(1))).isTrue();
   }
 
   @Test
-  void revivesNoKeyThatATransactionOfAPartlyAdoptedOfferHasDeleted() {
-    sites = ScriptedSites.startSitesWithoutTombstones();
-    promoteIsolatedSite(sites.siteC, 1);
-    // Site B may have deleted this key, so site C will refuse the rest of its offer.
-    sites.writeKey(sites.siteC, sites.getKey(0));
-    sites.connectOnly(sites.siteA, sites.siteB);
-    transferBalance();
-    waitUntilStored(
-        sites.siteB,
-        sites.getAccount(2),
-        sites.transferBalance(sites.siteA, sites.getAccount(2), sites.getAccount(3)));
-    promoteIsolatedSite(sites.siteB, 2);
-    rejoinSite(sites.siteA, sites.siteB);
-    promoteIsolatedSite(sites.siteC, 3);
-    int merge = mergeAccounts(sites.siteB, 1, 0);
-    sites.runForSeconds(1);
-    sites.connectOnly(sites.siteB, sites.siteC);
-    waitUntilStored(sites.siteC, sites.getAccount(1), merge);
-
-    sites.connectOnly(sites.siteA, sites.siteC);
-    sites.runForSeconds(15);
-
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(ABSENT);
-    assertThat(sites.getSinkProgress(sites.siteC, sites.siteA).cause()).contains("sink reset");
-  }
-
-  @Test
-  void needsNoResetForARecordThatWasAdoptedAfterAPurgedDelete() {
-    sites = ScriptedSites.startSites(1);
-    sites.isolateSite(sites.siteB);
-    int transfer = transferBalance();
-    promoteIsolatedSite(sites.siteB, 1);
-    sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.deleteKey(sites.siteB, sites.getKey(0));
-    rejoinSite(sites.siteA, sites.siteB);
-    rejoinSite(sites.siteC, sites.siteB);
-    sites.runForSeconds(5);
-    // Site A learns site C's tombstone horizon from a repair that it never publishes.
-    promoteIsolatedSite(sites.siteC, 2);
-    dropMessages(SourceMessage.Check.class);
-    int update = sites.writeKey(sites.siteC, sites.getKey(1));
-    sites.connectOnly(sites.siteA, sites.siteC);
-    waitUntilStored(sites.siteA, sites.getKey(1), update);
-
-    promoteIsolatedSite(sites.siteA, 3);
-    rejoinSite(sites.siteC, sites.siteA);
-
-    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(transfer);
-  }
-
-  @Test
-  void adoptsNoTombstoneWithoutTheLostWriteThatHoldsTheRestOfItsTransaction() {
+  void rivalTransactionsSpendNoAccountTwice() {
     sites = ScriptedSites.startSites(1);
     waitUntilStored(sites.siteB, sites.getAccount(0), transferBalance());
     sites.isolateSite(sites.siteB);
@@ -211,20 +115,18 @@ final class ConsecutiveTakeoverTest {
     mergeAccounts(sites.siteB, 3, 0);
     rejoinSite(sites.siteA, sites.siteB);
     promoteIsolatedSite(sites.siteA, 2);
-    int update = sites.writeKey(sites.siteA, sites.getAccount(3));
+    sites.writeKey(sites.siteA, sites.getAccount(3));
 
     promoteIsolatedSite(sites.siteC, 3);
     rejoinSite(sites.siteA, sites.siteC);
 
-    // The adopted tombstone replaces the only evidence that both merges spent account 0.
-    assertThat(sites.deployment.operator.listWrites(sites.siteC, UnresolvedWrite.Kind.CONFLICT))
-        .isNotEmpty();
-    assertThat(sites.readKey(sites.siteC, sites.getAccount(3))).isEqualTo(update);
+    assertThat(sites.readKey(sites.siteC, sites.getAccount(3))).isEqualTo(ABSENT);
+    assertThat(sites.isDiverged(sites.siteA, sites.getAccount(3))).isTrue();
     sites.checkConvergence();
   }
 
   @Test
-  void keepsALostWriteThatIsBasedOnAnUnadoptedTransaction() {
+  void keepsALostWriteThatIsBasedOnALostTransaction() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
     transferBalance();
@@ -241,19 +143,19 @@ final class ConsecutiveTakeoverTest {
   }
 
   @Test
-  void adoptsALostWriteThatHasReplacedPartOfAShownTransaction() {
+  void refusesAllKeysOfAShownTransactionOfWhichALostWriteHasReplacedOne() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
     transferBalance();
     promoteIsolatedSite(sites.siteB, 1);
-    int lostWrite = sites.writeKey(sites.siteB, sites.getAccount(0));
+    sites.writeKey(sites.siteB, sites.getAccount(0));
     promoteIsolatedSite(sites.siteC, 2);
     sites.writeKey(sites.siteC, sites.getAccount(1));
 
     rejoinSite(sites.siteB, sites.siteC);
 
-    assertThat(sites.readKey(sites.siteB, sites.getAccount(0))).isEqualTo(lostWrite);
-    assertThat(sites.getStatus(sites.siteC).unresolvedWrites().conflictCount()).isEqualTo(2);
+    assertThat(sites.isDiverged(sites.siteB, sites.getAccount(0))).isTrue();
+    assertThat(sites.isDiverged(sites.siteB, sites.getAccount(1))).isTrue();
   }
 
   @Test
@@ -267,8 +169,7 @@ final class ConsecutiveTakeoverTest {
     sites.writeKey(sites.siteA, sites.getAccount(0));
     rejoinSite(sites.siteA, sites.siteB);
     promoteIsolatedSite(sites.siteC, 2);
-    var _ = sites.deployment.operator.resetSink(sites.siteC, sites.siteA);
-    sites.runForSeconds(15);
+
     rejoinSite(sites.siteA, sites.siteC);
 
     assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
@@ -292,34 +193,6 @@ final class ConsecutiveTakeoverTest {
     assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(2);
 
     assertThat(sites.readKey(sites.siteC, sites.getAccount(3))).isEqualTo(ABSENT);
-  }
-
-  @Test
-  void exportsNoReturnedWriteThatALaterOneOfItsEpochReplaces() {
-    sites =
-        ScriptedSites.startSites(
-            RunParameters.createDefault(1, 1, 12).withBounds(1024, RunParameters.LARGE_BOUND));
-    KeyHistory key = sites.getKey(0);
-    sites.isolateSite(sites.siteB);
-    int olderWrite = sites.writeKey(sites.siteA, key);
-    overflowQueue();
-    sites.deployment.packets.filter =
-        (_, toSite, _, message) ->
-            !toSite.equals(sites.siteC) && message instanceof SourceMessage.Check;
-    sites.deployment.reconnectSite(sites.siteB);
-    waitUntilStored(sites.siteB, key, olderWrite);
-    sites.isolateSite(sites.siteB);
-    int newerWrite = sites.writeKey(sites.siteA, key);
-    promoteIsolatedSite(sites.siteB, 1);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    waitUntilStored(sites.siteA, key, olderWrite);
-    sites.deployment.healLink(sites.siteB, sites.siteC);
-    waitUntilStored(sites.siteA, key, newerWrite);
-    rejoinSite(sites.siteA, sites.siteB);
-
-    assertThat(sites.listLostWrites(sites.siteA)).doesNotContain(olderWrite);
-    assertThat(applyLostWrites(sites.siteA).conflictCount()).isZero();
-    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(newerWrite);
   }
 
   /** Writes a transaction of the accounts 0 and 1 at site A. */

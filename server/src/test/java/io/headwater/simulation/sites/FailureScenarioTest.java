@@ -88,9 +88,9 @@ final class FailureScenarioTest {
     sites.runForSeconds(5);
     stopSourceDuringFullsync(sites);
 
-    PromotionReport.LossWindow window = sites.promoteSite(sites.siteB, 0).lossWindow();
+    PromotionReport.LossWindow window = sites.forcePromotion(sites.siteB, 0).lossWindow();
 
-    assertThat(Duration.between(window.start(), window.end()))
+    assertThat(Duration.between(window.start(), sites.getEarliestTime(sites.siteA, sites.siteB)))
         .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(20));
     sites.checkConvergence();
   }
@@ -208,11 +208,13 @@ final class FailureScenarioTest {
     sites.deployment.clients.submitBurst(sites.siteA, 0, keys.size(), false);
     sites.runForSeconds(2);
     sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.dropChecks(sites.siteB, keys.getLast().key.getSlotGroup());
     sites.waitUntil(
         () -> keys.stream().filter(key -> key.getRecord(sites.siteB) != null).count() > 1);
     sites.siteA.nodes.forEach(SiteNode::losePower);
     sites.runForSeconds(1);
-    assertThat(keys).anyMatch(key -> key.getRecord(sites.siteB) == null);
+    assertThat(sites.getLog(sites.siteB).isStreaming()).isFalse();
+    sites.deliverAllMessages();
   }
 
   private static void restartWithoutLastWrite(boolean wiped) {

@@ -3,31 +3,33 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
+import io.headwater.cluster.model.PromotionReport.EpochWindow;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.cluster.model.SiteStatus;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A loss window narrows or becomes final only on evidence from every other site. */
+/**
+ * A loss window belongs to an epoch, is on the clock of its source, and closes only on that site's
+ * promise.
+ */
 final class LossWindowTest {
   private final ScriptedSites sites = ScriptedSites.startSites(1);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void switchoverInheritsAProvisionalWindow(boolean targetJoinsLater) {
+  @Test
+  void switchoverInheritsAProvisionalWindow() {
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
-    if (targetJoinsLater) {
-      sites.wipeSite(sites.siteC);
-    }
     sites.runForSeconds(5);
-    Instant firstWriteTime = writeKey(sites.siteA, sites.siteC);
+    Instant firstWriteTime = writeKey(sites.siteA);
     sites.runForSeconds(5);
     sites.switchSource(sites.siteB, sites.siteC);
+    assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isFalse();
     sites.runForSeconds(5);
-    Instant lastWriteTime = writeKey(sites.siteA, sites.siteC);
+    Instant lastWriteTime = writeKey(sites.siteA);
 
     sites.checkConvergence();
 
@@ -38,11 +40,46 @@ final class LossWindowTest {
   }
 
   @Test
+  void laterSwitchoverInheritsAClosedWindowWithoutReportingALoss() {
+    sites.isolateSite(sites.siteA);
+    writeKey(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.checkConvergence();
+    sites.runForSeconds(2);
+
+    // Site C has learned of the closed window only from marks.
+    sites.isolateSite(sites.siteA);
+    PromotionReport report = sites.promoteSite(sites.siteC, 0);
+
+    assertThat(report.lossless()).isTrue();
+    assertThat(report.lossWindow().sourceFenced()).isTrue();
+    assertThat(report.windows()).singleElement().returns(true, EpochWindow::inherited);
+  }
+
+  @Test
+  void marksBringAClosedWindowToASinkThatIsPromotedAlone() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.waitUntilFollowing(sites.siteC, sites.siteB);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+    sites.runForSeconds(2);
+    sites.isolateAllSites();
+
+    PromotionReport report = sites.forcePromotion(sites.siteC, 0);
+
+    assertThat(report.windows())
+        .filteredOn(window -> !window.closed())
+        .extracting(EpochWindow::source)
+        .containsExactly(sites.siteB.name);
+  }
+
+  @Test
   void windowCoversAnUnfencedSourceThatRejoinsTheReplacedOne() {
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
     sites.runForSeconds(5);
-    Instant writeTime = writeKey(sites.siteA, sites.siteC);
+    Instant writeTime = writeKey(sites.siteA);
     sites.runForSeconds(5);
     sites.isolateAllSites();
     sites.forcePromotion(sites.siteC, 0);
@@ -56,33 +93,47 @@ final class LossWindowTest {
   }
 
   @Test
-  void windowCoversARivalThatWasWipedAndRefilled() {
-    Instant writeTime = promoteIsolatedRival();
-    sites.isolateSite(sites.siteC);
-    sites.promoteSite(sites.siteC, 0);
-    sites.wipeSite(sites.siteB);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
-    sites.runForSeconds(3);
-    sites.connectOnly(sites.siteA, sites.siteC);
-    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+  void windowCoversAnUnseenRivalOnceItReturns() {
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    Instant writeTime = writeKey(sites.siteB);
+    sites.runForSeconds(5);
+    assertThat(sites.promoteSite(sites.siteC, 0).unansweredSites())
+        .containsExactly(sites.siteB.name);
 
     sites.checkConvergence();
 
-    assertThat(getReport(sites.siteC).lossWindow().start()).isBefore(writeTime);
+    PromotionReport report = getReport(sites.siteC);
+    assertThat(report.lossless()).isFalse();
+    assertThat(report.lossWindow().start()).isBefore(writeTime);
+    assertThat(report.lossWindow().end()).isAfter(writeTime);
   }
 
   @Test
-  void windowExcludesASiteThatWasRefilledBeforeAllSitesLastAgreed() {
+  void windowCoversASourceThatWasWipedAndRefilled() {
+    sites.isolateSite(sites.siteA);
+    Instant writeTime = writeKey(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.wipeSite(sites.siteA);
+
+    sites.checkConvergence();
+
+    PromotionReport report = getReport(sites.siteB);
+    assertThat(report.lossless()).isFalse();
+    assertThat(report.lossWindow().sourceFenced()).isTrue();
+    assertThat(report.lossWindow().start()).isBefore(writeTime);
+  }
+
+  @Test
+  void windowStartsAtTheLastMarkAlthoughAnotherSinkWasCutOffEarlier() {
     sites.wipeSite(sites.siteB);
     sites.waitUntilStreaming();
-    sites.runForSeconds(3);
     sites.isolateSite(sites.siteB);
     sites.runForSeconds(5);
-    Instant completeTime = sites.getWallTime(sites.siteC);
+    Instant completeTime = sites.getEarliestTime(sites.siteA, sites.siteC);
     sites.runForSeconds(2);
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteC, 0);
+    sites.forcePromotion(sites.siteC, 0);
 
     sites.checkConvergence();
 
@@ -90,17 +141,59 @@ final class LossWindowTest {
   }
 
   @Test
+  void windowOfALaggingCandidateStartsAtTheLastMarkOfItsDonor() {
+    sites.isolateSite(sites.siteB);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(20);
+    Instant completeTime = sites.getEarliestTime(sites.siteA, sites.siteB);
+    sites.runForSeconds(2);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    Instant cutTime = sites.getEarliestTime(sites.siteA, sites.siteB);
+
+    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start())
+        .isBetween(completeTime, cutTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3, 3})
+  void windowStartsBeforeTheLossOnTheClocksOfBothSites(long sourceLeadHours) {
+    sites.findLeader(sites.siteA).jumpClock(Duration.ofHours(sourceLeadHours).toMillis());
+    sites.runForSeconds(10);
+    sites.isolateSite(sites.siteA);
+    Instant cutTime = sites.getEarliestTime(sites.siteA, sites.siteB);
+
+    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start())
+        .isBetween(cutTime.minusSeconds(2), cutTime);
+  }
+
+  @Test
   void removalOfASiteIsNoAnswerFromIt() {
-    Instant writeTime = promoteIsolatedRival();
+    sites.isolateSite(sites.siteA);
+    Instant writeTime = writeKey(sites.siteA);
     sites.promoteSite(sites.siteC, 0);
     sites.runForSeconds(3);
 
-    sites.runCommand(sites.siteC, site -> site.getMembership().removeSink(sites.siteB.name));
+    sites.removeSink(sites.siteC, sites.siteA, /* force= */ false);
     sites.runForSeconds(5);
 
     LossWindow window = getReport(sites.siteC).lossWindow();
     assertThat(window.start()).isBefore(writeTime);
     assertThat(window.sourceFenced()).isFalse();
+  }
+
+  @Test
+  void windowOfAnEpochWhoseSourceLostWritesWithItsDisksStartsWithTheEpoch() {
+    sites.isolateSite(sites.siteC);
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.rollBackWrite(sites.siteA, sites.getKey(0));
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deployment.startNodes();
+    sites.runForSeconds(10);
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    sites.runForSeconds(10);
+    sites.connectOnly(sites.siteB, sites.siteC);
+
+    assertThat(sites.forcePromotion(sites.siteC, 0).lossWindow().start()).isBefore(writeTime);
   }
 
   @Test
@@ -116,22 +209,13 @@ final class LossWindowTest {
     sites.isolateAllSites();
 
     // The sink rounds its times to milliseconds.
-    assertThat(sites.promoteSite(sites.siteB, 0).lossWindow().start())
+    assertThat(sites.forcePromotion(sites.siteB, 0).lossWindow().start())
         .isAfterOrEqualTo(forecast.start().minusMillis(1));
   }
 
-  /** Returns the time, on the clock of the third site, of a write at the promoted second site. */
-  private Instant promoteIsolatedRival() {
-    sites.isolateSite(sites.siteB);
-    sites.promoteSite(sites.siteB, 0);
-    Instant writeTime = writeKey(sites.siteB, sites.siteC);
-    sites.runForSeconds(5);
-    return writeTime;
-  }
-
-  private Instant writeKey(Site source, Site reporter) {
+  private Instant writeKey(Site source) {
     sites.writeKey(source, sites.getKey(0));
-    return sites.getWallTime(reporter);
+    return sites.getWallTime(source);
   }
 
   private PromotionReport getReport(Site source) {

@@ -2,7 +2,6 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,19 +42,18 @@ final class PausedSinkDataTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unforcedResetIsRefusedBeforeTheAdoption(boolean addedAgain) {
+  void unforcedResetIsRefusedBeforeTheSinkHasListedItsLead(boolean addedAgain) {
     sites.isolateSite(sites.siteB);
     int write = sites.writeKey(sites.siteA, key);
     sites.runForSeconds(1);
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
     if (addedAgain) {
-      var addresses =
-          sites.siteC.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
-      sites.runCommand(sites.siteB, site -> site.getMembership().removeSink(sites.siteC.name));
-      sites.runForSeconds(1);
-      sites.runCommand(
-          sites.siteB, site -> site.getMembership().addSink(sites.siteC.name, addresses));
+      sites.removeSink(sites.siteB, sites.siteC, /* force= */ false);
+      var _ = sites.deployment.operator.addSink(sites.siteB, sites.siteC, /* force= */ false);
+      sites.runForSeconds(15);
     }
     setPaused(sites.siteB, sites.siteC, true);
     // With fewer keys than the sink, the source would refuse the reset for that reason.
@@ -63,38 +61,10 @@ final class PausedSinkDataTest {
     sites.deployment.healLink(sites.siteB, sites.siteC);
     sites.runForSeconds(8);
 
-    assertThat(getUnforcedResetError()).contains("is still adopting");
+    assertThat(getUnforcedResetError()).contains("--force");
     setPaused(sites.siteB, sites.siteC, false);
-    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(write);
-  }
-
-  @Test
-  void earlierRefusalPermitsNoUnforcedResetDuringAnAdoption() {
-    sites.isolateSite(sites.siteB);
-    int write = sites.writeKey(sites.siteA, key);
-    sites.runForSeconds(1);
-    sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    sites.writeKey(sites.siteB, sites.getKey(1));
-    sites.deployment.history.recording = false;
-    SiteNode sink = sites.siteC.nodes.getFirst();
-    sink.losePower();
-    SiteNode.DataDirectory sinkData = sink.copyData();
-    sink.wipeData();
-    sink.startProcess();
-    sites.deployment.healLink(sites.siteB, sites.siteC);
-    sites.runForSeconds(10);
-    assertThat(sites.getSinkProgress(sites.siteB, sites.siteC).cause()).contains("it is empty");
-
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
-    sink.losePower();
-    sink.restoreData(sinkData);
-    sink.startProcess();
-    sites.runForSeconds(10);
-
-    assertThat(getUnforcedResetError()).contains("is still adopting");
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
-    sites.waitUntil(() -> sites.readKey(sites.siteB, key) == write);
+    sites.waitUntilFollowing(sites.siteC, sites.siteB);
+    assertThat(sites.listLostWrites(sites.siteC)).containsExactly(write);
   }
 
   private String getUnforcedResetError() {

@@ -1,10 +1,9 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 
 import org.junit.jupiter.api.Test;
 
-/** Site C is promoted after its removal, so no later source awaits its offer. */
+/** Site C is promoted after its removal, and is added again. */
 final class RemovedSourceExpiryTest {
   @Test
   void expiryAtALaterSourceDoesNotReplaceTheValueOfARemovedSite() {
@@ -24,8 +23,8 @@ final class RemovedSourceExpiryTest {
     var _ = operator.forcePromotion(sites.siteC, 3);
     sites.waitUntilEpochEntered(sites.siteC, 4);
 
-    operator.addSink(sites.siteB, sites.siteC);
+    sites.addSink(sites.siteB, sites.siteC, /* force= */ true);
 
-    assertStillFails(453, "site-c went back to the replaced payload", sites::checkConvergence);
+    sites.checkConvergence();
   }
 }

@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 
 import io.headwater.replication.protocol.SourceMessage;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,7 @@ final class RepromotedSourceExpiryTest {
     sites.waitUntilEpochEntered(sites.siteA, 2);
     sites.forcePromotion(sites.siteA, 2);
     sites.waitUntil(() -> sites.getLog(sites.siteB).isStreaming());
-    // Site C receives the row of A's repetition, but not its record.
+    // Site C enters the epoch, but receives no repair.
     sites.connectOnly(sites.siteA, sites.siteC);
     sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
     sites.waitUntilPositionInEpoch(sites.siteC, 3);
@@ -30,12 +29,7 @@ final class RepromotedSourceExpiryTest {
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.deployment.packets.filter = (_, _, _, _) -> false;
 
-    assertStillFails(
-        455,
-        "at site-c went back",
-        () -> {
-          sites.forcePromotion(sites.siteB, 3);
-          sites.checkConvergence();
-        });
+    sites.forcePromotion(sites.siteB, 3);
+    sites.checkConvergence();
   }
 }

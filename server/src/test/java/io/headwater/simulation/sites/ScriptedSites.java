@@ -15,6 +15,7 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -370,6 +371,11 @@ final class ScriptedSites {
 
   Instant getWallTime(Site site) {
     return Instant.ofEpochMilli(site.nodes.getFirst().process.getClock().getWallTimeMillis());
+  }
+
+  /** Returns the reading of the slower clock, on which a loss window starts. */
+  Instant getEarliestTime(Site source, Site candidate) {
+    return Collections.min(List.of(getWallTime(source), getWallTime(candidate)));
   }
 
   PartitionLog getLog(Site site) {

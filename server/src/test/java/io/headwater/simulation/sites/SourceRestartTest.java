@@ -124,7 +124,7 @@ final class SourceRestartTest {
     restartOnDisks(sites, olderData);
 
     assertNoOperationSucceeds(sites, Kind.READ, Kind.UPDATE);
-    assertThat(sites.getStatus(sites.siteA).outages().toString()).contains("has lost");
+    assertThat(sites.getStatus(sites.siteA).outages().toString()).contains("`promote`");
     sites.promoteSite(sites.siteB, 0);
     sites.runForSeconds(10);
     for (Site site : sites.deployment.sites) {

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.partition.Role;
-import io.headwater.record.Version;
-import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,21 +31,22 @@ final class TakeoverRegressionTest {
   }
 
   @Test
-  void includesTheWritesOfAnUnseenEpochInTheLossWindow() {
+  void includesTheWritesOfAnUnseenEpochInTheLagAndTheLossWindow() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteB);
-    sites.promoteSite(sites.siteB, 0);
+    sites.forcePromotion(sites.siteB, 0);
     sites.writeKey(sites.siteB, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteB);
     sites.runForSeconds(10);
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Start;
+    sites.dropMessages(sites.siteC, SourceMessage.Start.class);
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.waitUntilEpochEntered(sites.siteC, 2);
     sites.isolateAllSites();
 
-    assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isBetween(10.0, 30.0);
-    PromotionReport.LossWindow window = sites.promoteSite(sites.siteC, 0).lossWindow();
-    assertThat(Duration.between(window.start(), window.end()))
-        .isGreaterThan(Duration.ofSeconds(10));
+    assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isGreaterThan(10);
+    assertThat(sites.forcePromotion(sites.siteC, 0).windows())
+        .filteredOn(window -> window.source().equals(sites.siteB.name))
+        .anyMatch(window -> window.start().isBefore(writeTime));
   }
 
   /** The seed decides which of the two epochs with the number 2 is higher. */
@@ -55,7 +54,6 @@ final class TakeoverRegressionTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void keepsTheLastLossWindowWhenASwitchoverAndAPromotionOverlap(long seed) {
     var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12)).startNodes();
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
     var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
     sites.waitUntilEpochEntered(sites.siteA, 2);
     sites.promoteSite(sites.siteB, 0);
@@ -70,40 +68,25 @@ final class TakeoverRegressionTest {
     assertThat(sites.getStatus(sites.siteB).promotion()).isNotNull().isEqualTo(expected);
   }
 
-  @Test
-  void adoptsFromAnEpochBetweenTwoOwnEpochs() {
-    var sites = ScriptedSites.startSites(1);
-    sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteB, 0);
-    int adoptedWrite = sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.writeKey(sites.siteB, sites.getKey(1));
-    sites.runForSeconds(3);
-    sites.forcePromotion(sites.siteA, 2);
-    sites.deleteKey(sites.siteA, sites.getKey(1));
-
-    sites.deployment.reconnectSite(sites.siteA);
-    sites.waitUntilStreaming();
-
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(adoptedWrite);
-    assertThat(sites.readKey(sites.siteA, sites.getKey(1))).isEqualTo(-1);
-  }
-
-  @Test
-  void adoptsAPurgedDeleteOfARecordFromAnOwnEpoch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sinkRefusesWhatItHasShownOfAnEpochBetweenTwoOfItsSource(boolean deleted) {
     var sites = ScriptedSites.startSitesWithoutTombstones();
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
+    sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteB, sites.siteC);
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
-    sites.deleteKey(sites.siteB, sites.getKey(0));
+    sites.runOperation(
+        sites.siteB,
+        deleted ? ClientOperation.Kind.DELETE : ClientOperation.Kind.UPDATE,
+        sites.getKey(0));
     sites.runForSeconds(3);
     sites.forcePromotion(sites.siteA, 2);
 
     sites.connectOnly(sites.siteA, sites.siteC);
-    sites.runForSeconds(10);
+    sites.waitUntilFollowing(sites.siteC, sites.siteA);
 
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.isDiverged(sites.siteC, sites.getKey(0))).isTrue();
+    sites.checkConvergence();
   }
 
   @Test
@@ -111,7 +94,7 @@ final class TakeoverRegressionTest {
     var sites = ScriptedSites.startSites(1);
     int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
     sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteA, 0);
+    sites.forcePromotion(sites.siteA, 0);
     sites.promoteSite(sites.siteC, 3);
     sites.writeKey(sites.siteC, sites.getKey(0));
 
@@ -123,117 +106,91 @@ final class TakeoverRegressionTest {
   }
 
   @Test
-  void exportsWritesOfAFormerSourceThatIsReset() {
-    var sites = ScriptedSites.startSites(1);
-    int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
-    sites.isolateSite(sites.siteA);
-    sites.deployment.operator.awaitResult(
-        sites.deployment.operator.resetSink(sites.siteB, sites.siteA));
-
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
-    sites.deployment.reconnectSite(sites.siteA);
-    sites.waitUntilStreaming();
-
-    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(lostWrite);
-  }
-
-  @Test
-  void adoptsNothingFromASinkWhoseResetIsInterruptedByANewEpoch() {
+  void copiesNothingFromASinkWhoseResetIsInterruptedByANewEpoch() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteB);
-    int discardedWrite = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(discardedWrite);
+    sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteC);
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    sites.deployment.operator.awaitResult(
-        sites.deployment.operator.resetSink(sites.siteB, sites.siteC));
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Sketch;
+    sites.forcePromotion(sites.siteB, 0);
+    sites.runCommand(sites.siteB, site -> site.resetSink(sites.siteC.name, true, true));
+    sites.dropMessages(sites.siteC, SourceMessage.Sketch.class);
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.waitUntilPositionInEpoch(sites.siteC, 2);
 
-    sites.promoteSite(sites.siteB, 2);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
+    sites.forcePromotion(sites.siteB, 2);
+    sites.deliverAllMessages();
     sites.runForSeconds(10);
 
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.getKey(0).getRecord(sites.siteC)).isNull();
   }
 
   @Test
   void showsNoPartialTransactionWhenAPromotionInterruptsAReset() {
     var sites = ScriptedSites.startSites(1);
-    Operator operator = sites.deployment.operator;
     sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(1));
     sites.waitUntilStreaming();
-    var helloReceived = new AtomicBoolean();
-    sites.deployment.packets.filter =
-        (_, _, _, message) -> {
-          if (message instanceof SinkMessage.Hello hello && hello.position().equals(Version.ZERO)) {
-            helloReceived.set(true);
-          }
-          return false;
-        };
-    sites.isolateSite(sites.siteB);
-    sites.runForSeconds(10);
-    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteB))).isPresent();
-    sites.deployment.healLink(sites.siteA, sites.siteB);
-    sites.deployment.simulator.runUntil(helloReceived::get, Duration.ofSeconds(30));
-
-    // The promotion finds the data complete, and the reset starts before the drain times out.
-    sites.deployment.forEachHostPair(sites.siteB, sites.siteA, sites.deployment.network::block);
-    var promotion = operator.promoteSite(sites.siteB, 0);
+    sites.dropMessages(sites.siteB, SourceMessage.Check.class);
+    sites.runCommand(sites.siteA, site -> site.resetSink(sites.siteB.name, true, true));
     sites.waitUntilPositionInEpoch(sites.siteB, 2);
     // The stream withholds the first account, which awaits repair, and carries the new one.
     sites.transferBalance(sites.siteA, sites.getAccount(0), sites.getAccount(2));
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
 
-    assertThat(operator.awaitResult(promotion)).isPresent();
-    assertThat(sites.readKey(sites.siteB, sites.getAccount(2)))
-        .isIn(-1, sites.readKey(sites.siteB, sites.getAccount(0)));
+    assertThat(sites.requireRefusal(sites.deployment.operator.forcePromotion(sites.siteB, 0)))
+        .contains("data");
+
+    assertThat(sites.tryRead(sites.siteB, sites.getAccount(2))).isFalse();
     sites.checkConvergence();
   }
 
   @Test
-  void keepsADeleteOfAKeyThatARejoiningSiteStillHolds() {
+  void rejoiningCandidateCopiesTheDeleteOfAKeyThatItStillHolds() {
     var sites = ScriptedSites.startSites(1);
-    fenceSourceWithUnreplicatedWrite(sites);
-    sites.runForSeconds(3);
+    int lostWrite = fenceSourceWithUnreplicatedWrite(sites);
+    sites.writeKey(sites.siteB, sites.getKey(1));
     sites.deleteKey(sites.siteB, sites.getKey(0));
-    sites.isolateSite(sites.siteA);
-    sites.runForSeconds(1);
+    sites.runForSeconds(3);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deliverAllMessages();
 
     sites.promoteSite(sites.siteA, 0);
-    sites.deployment.network.healAll();
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
-    sites.runForSeconds(10);
-    sites.waitUntilStreaming();
 
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(-1);
-    // This may apply the lost write with `overwrite`, so it follows the assertion.
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.listLostWrites(sites.siteA)).containsExactly(lostWrite);
+    sites.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainedSourceNeverTakesBackWhatItHasServedAfterItsPromise(boolean answersNextPromotion) {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    int write = sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteB);
+    sites.dropMessages(sites.siteA, SourceMessage.Start.class);
+    var _ = sites.deployment.operator.promoteSite(sites.siteB, 0);
+    sites.waitUntil(
+        () -> sites.getLog(sites.siteA).role == Role.SINK && sites.getLog(sites.siteB).isSource());
+    sites.isolateAllSites();
+    sites.deliverAllMessages();
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+
+    if (answersNextPromotion) {
+      sites.connectOnly(sites.siteA, sites.siteC);
+      sites.promoteSite(sites.siteC, 0);
+      assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
+    } else {
+      sites.forcePromotion(sites.siteC, 2);
+      sites.connectOnly(sites.siteA, sites.siteC);
+      sites.waitUntilFollowing(sites.siteA, sites.siteC);
+      assertThat(sites.isDiverged(sites.siteA, sites.getKey(0))).isTrue();
+    }
     sites.checkConvergence();
   }
 
   @Test
-  void offersWritesAfterALosslessHandover() {
-    var sites = ScriptedSites.startSites(1);
-    sites.isolateSite(sites.siteC);
-    int write = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Start;
-    sites.promoteSite(sites.siteB, 0);
-    sites.waitUntil(() -> sites.getLog(sites.siteA).role == Role.SINK);
-    sites.connectOnly(sites.siteA, sites.siteC);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
-
-    sites.forcePromotion(sites.siteC, 2);
-    sites.runForSeconds(10);
-
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
-  }
-
-  @Test
-  void offersDeletesThatAFormerSourcePurgedAsASink() {
+  void formerSourceRefusesAKeyWhoseDeleteItPurgedAsASink() {
     var sites = ScriptedSites.startSitesWithoutTombstones();
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(1);
@@ -241,26 +198,23 @@ final class TakeoverRegressionTest {
     sites.deleteKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(2);
     sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    sites.promoteSite(sites.siteC, 2);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.forcePromotion(sites.siteC, 2);
 
     sites.connectOnly(sites.siteB, sites.siteC);
-    sites.runForSeconds(10);
+    sites.waitUntilFollowing(sites.siteB, sites.siteC);
 
-    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.isDiverged(sites.siteB, sites.getKey(0))).isTrue();
   }
 
   @Test
-  void exportsADeleteWhenALateAdoptionRevivesItsKey() {
+  void exportsADeleteOfAKeyThatTheCandidateHasCopied() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteB);
-    int write = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    sites.isolateAllSites();
+    int write = sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteC);
+    sites.connectOnly(sites.siteB, sites.siteC);
     sites.deleteKey(sites.siteA, sites.getKey(0));
     sites.promoteSite(sites.siteB, 0);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> sites.getLog(sites.siteA).isStreaming());
 
     sites.deployment.network.healAll();
     sites.waitUntilStreaming();
@@ -272,9 +226,9 @@ final class TakeoverRegressionTest {
   @Test
   void endsASwitchoverThatAPromotionSupersedes() {
     var sites = ScriptedSites.startSites(1);
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SinkMessage.Announce;
     var switchover = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
     sites.waitUntil(() -> sites.getLog(sites.siteA).role == Role.SINK);
+    sites.isolateSite(sites.siteB);
 
     sites.promoteSite(sites.siteA, 0);
     sites.waitUntil(switchover::isDone);
@@ -297,38 +251,25 @@ final class TakeoverRegressionTest {
     assertThat(sites.getStatus(sites.siteC).promotion().lossWindow().sourceFenced()).isTrue();
   }
 
-  @Test
-  void includesAPassedEpochInTheLossWindowOfASource() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void includesAPassedEpochInTheLossWindowOnceItsSiteReturns(int promotedIndex) {
     var sites = ScriptedSites.startSites(1);
-    checkWindowOfPassedEpoch(sites, sites.siteA);
-  }
-
-  @Test
-  void includesAPassedEpochInTheLossWindowOfASink() {
-    var sites = ScriptedSites.startSites(1);
-    checkWindowOfPassedEpoch(sites, sites.siteC);
-  }
-
-  @Test
-  void includesALateAdoptionInTheLagOfASinkThatLacksIt() {
-    var sites = ScriptedSites.startSites(1);
+    Site promoted = sites.deployment.sites.get(promotedIndex);
     sites.isolateSite(sites.siteB);
-    int adoptedWrite = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(60);
-    sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> sites.getLog(sites.siteA).isStreaming());
-    sites.runForSeconds(2);
-    sites.connectOnly(sites.siteB, sites.siteC);
-    sites.waitUntil(() -> sites.getKey(0).getRecord(sites.siteB) != null);
-    sites.runForSeconds(3);
+    sites.forcePromotion(sites.siteB, 0);
+    int lostWrite = sites.writeKey(sites.siteB, sites.getKey(0));
+    Instant writeTime = sites.getWallTime(sites.siteB);
+    sites.runForSeconds(10);
+    assertThat(sites.promoteSite(promoted, 2).unansweredSites()).containsExactly(sites.siteB.name);
 
-    sites.promoteSite(sites.siteC, 0);
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
 
-    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(adoptedWrite);
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
-    assertThat(sites.getSinkProgress(sites.siteC, sites.siteA).lagSeconds()).isGreaterThan(60);
+    assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
+    PromotionReport.LossWindow window = sites.getStatus(promoted).promotion().lossWindow();
+    assertThat(writeTime).isBetween(window.start(), window.end());
+    assertThat(window.sourceFenced()).isTrue();
   }
 
   @Test
@@ -365,27 +306,6 @@ final class TakeoverRegressionTest {
 
       assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).lagSeconds()).isLessThan(2);
     }
-  }
-
-  /** Promotes {@code site} above an epoch of site B that it has not heard of. */
-  private static void checkWindowOfPassedEpoch(ScriptedSites sites, Site site) {
-    sites.isolateSite(sites.siteB);
-    sites.promoteSite(sites.siteB, 0);
-    int lostWrite = sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.runForSeconds(10);
-
-    PromotionReport.LossWindow window = sites.promoteSite(site, 2).lossWindow();
-    sites.runForSeconds(3);
-
-    assertThat(Duration.between(window.start(), window.end()))
-        .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(20));
-    assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isFalse();
-    sites.deployment.network.healAll();
-    sites.waitUntilStreaming();
-    // checkConvergence applies the lost writes in half of its runs, which empties the list.
-    assertThat(sites.listLostWrites(sites.siteB)).containsExactly(lostWrite);
-    sites.checkConvergence();
-    assertThat(sites.getStatus(site).promotion().lossWindow().sourceFenced()).isTrue();
   }
 
   /** Leaves site A rejoining site B, and returns its unrepaired write of key 0. */

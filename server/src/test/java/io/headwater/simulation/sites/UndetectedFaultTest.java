@@ -104,9 +104,9 @@ final class UndetectedFaultTest {
   void isolatedPromotedSiteKeepsItsAcknowledgedWrite() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteB);
-    assertThat(sites.promoteSite(sites.siteB, 0).revocable()).isTrue();
+    assertThat(sites.forcePromotion(sites.siteB, 0).revocable()).isTrue();
     int writeId = sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.runForSeconds(5);
+    sites.switchSource(sites.siteA, sites.siteC);
 
     assertWriteIsStillRolledBack(9, sites, sites.siteB, writeId);
   }
@@ -128,25 +128,6 @@ final class UndetectedFaultTest {
         12,
         "complete_through",
         () -> assertThat(progress.completeThrough()).as("complete_through").isBefore(writeTime));
-  }
-
-  @Test
-  void clockStepDuringARebootHidesNoLag() {
-    var sites = ScriptedSites.startSites(1);
-    SiteNode node = sites.siteB.nodes.getFirst();
-    sites.runForSeconds(2);
-    sites.isolateSite(sites.siteB);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    node.losePower();
-    sites.runForSeconds(30);
-    node.jumpClock(-Duration.ofSeconds(20).toMillis());
-    node.startProcess();
-    sites.runForSeconds(5);
-
-    double lagSeconds = sites.getStatus(sites.siteB).upstream().lagSeconds();
-
-    assertStillFails(
-        13, "lag_seconds", () -> assertThat(lagSeconds).as("lag_seconds").isGreaterThan(35));
   }
 
   private static ClientOperation submitIsolatedWrite(ScriptedSites sites, SiteNode leader) {

@@ -76,19 +76,17 @@ final class UnknownProgressTest {
     sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sinkThatAPromotedSiteHasPausedLeavesOneSource(boolean forced) {
+  @Test
+  void sinkThatAPromotedSiteHasPausedLeavesOneSource() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);
-    var _ = forced ? sites.forcePromotion(sites.siteC, 0) : sites.promoteSite(sites.siteC, 0);
+    sites.forcePromotion(sites.siteC, 0);
     pauseSink(sites, sites.siteC, sites.siteB);
 
     sites.deployment.healLink(sites.siteB, sites.siteC);
 
-    Site fenced = forced ? sites.siteA : sites.siteC;
-    sites.waitUntil(() -> sites.getLog(fenced).role != Role.SOURCE);
-    sites.writeKey(forced ? sites.siteC : sites.siteA, sites.getKey(0));
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
+    sites.writeKey(sites.siteC, sites.getKey(0));
     sites.checkConvergence();
   }
 
@@ -115,7 +113,7 @@ final class UnknownProgressTest {
     sites.runForSeconds(5);
 
     assertThat(sites.getStatus(sites.siteB).upstream().lagSeconds()).isGreaterThan(35);
-    assertThat(sites.promoteSite(sites.siteB, 0).completeThrough()).isBefore(writeTime);
+    assertThat(sites.forcePromotion(sites.siteB, 0).completeThrough()).isBefore(writeTime);
   }
 
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
