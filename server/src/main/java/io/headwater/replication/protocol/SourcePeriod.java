@@ -14,6 +14,7 @@ import java.util.Comparator;
  *     unknown
  * @param endMillis a time after its last write; 0 until {@code sourceSite} is known to have
  *     promised a higher epoch
+ * @param backwardStepMillis that of the source's {@link SourceTime} at {@code endMillis}
  * @param lastSequence the highest known sequence number of its writes, {@link #NO_WRITES} or {@link
  *     #UNKNOWN_SEQUENCE}
  * @param rolledBack whether its source has lost writes with its disks and has continued, so that no
@@ -25,6 +26,7 @@ public record SourcePeriod(
     String sourceSite,
     long startMillis,
     long endMillis,
+    long backwardStepMillis,
     long lastSequence,
     boolean rolledBack,
     long reportedEpoch) {
@@ -35,13 +37,27 @@ public record SourcePeriod(
       Comparator.comparingLong(SourcePeriod::epoch).thenComparing(SourcePeriod::sourceSite);
 
   public static SourcePeriod createOpen(long epoch, String sourceSite, long startMillis) {
-    return new SourcePeriod(epoch, sourceSite, startMillis, 0, NO_WRITES, false, Epochs.NONE);
+    return new SourcePeriod(epoch, sourceSite, startMillis, 0, 0, NO_WRITES, false, Epochs.NONE);
+  }
+
+  /** Returns the period that its source ends at {@code time}. */
+  public static SourcePeriod createClosed(String sourceSite, SourceTime time, long lastSequence) {
+    return new SourcePeriod(
+        time.epoch(),
+        sourceSite,
+        0,
+        time.wallMillis(),
+        time.backwardStepMillis(),
+        lastSequence,
+        false,
+        Epochs.NONE);
   }
 
   public static SourcePeriod readFrom(ByteReader reader) {
     return new SourcePeriod(
         reader.readLong(),
         reader.readString(),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
         reader.readSignedVarint(),
@@ -51,7 +67,11 @@ public record SourcePeriod(
 
   public void writeTo(ByteWriter writer) {
     writer.writeLong(epoch).writeString(sourceSite).writeVarint(startMillis).writeVarint(endMillis);
-    writer.writeSignedVarint(lastSequence).writeBoolean(rolledBack).writeVarint(reportedEpoch);
+    writer
+        .writeVarint(backwardStepMillis)
+        .writeSignedVarint(lastSequence)
+        .writeBoolean(rolledBack)
+        .writeVarint(reportedEpoch);
   }
 
   public boolean isClosed() {
@@ -60,22 +80,50 @@ public record SourcePeriod(
 
   public SourcePeriod withEnd(long newEndMillis) {
     return new SourcePeriod(
-        epoch, sourceSite, startMillis, newEndMillis, lastSequence, rolledBack, reportedEpoch);
+        epoch,
+        sourceSite,
+        startMillis,
+        newEndMillis,
+        backwardStepMillis,
+        lastSequence,
+        rolledBack,
+        reportedEpoch);
   }
 
   public SourcePeriod withLastSequence(long newLastSequence) {
     return new SourcePeriod(
-        epoch, sourceSite, startMillis, endMillis, newLastSequence, rolledBack, reportedEpoch);
+        epoch,
+        sourceSite,
+        startMillis,
+        endMillis,
+        backwardStepMillis,
+        newLastSequence,
+        rolledBack,
+        reportedEpoch);
   }
 
   public SourcePeriod withRollback() {
     return new SourcePeriod(
-        epoch, sourceSite, startMillis, endMillis, lastSequence, true, reportedEpoch);
+        epoch,
+        sourceSite,
+        startMillis,
+        endMillis,
+        backwardStepMillis,
+        lastSequence,
+        true,
+        reportedEpoch);
   }
 
   public SourcePeriod withReportedEpoch(long newReportedEpoch) {
     return new SourcePeriod(
-        epoch, sourceSite, startMillis, endMillis, lastSequence, rolledBack, newReportedEpoch);
+        epoch,
+        sourceSite,
+        startMillis,
+        endMillis,
+        backwardStepMillis,
+        lastSequence,
+        rolledBack,
+        newReportedEpoch);
   }
 
   SourcePeriod mergePeriod(SourcePeriod other) {
@@ -89,6 +137,7 @@ public record SourcePeriod(
         sourceSite,
         epoch == Epochs.NONE ? Math.min(startMillis, other.startMillis) : mergedStartMillis,
         Math.max(endMillis, other.endMillis),
+        Math.max(backwardStepMillis, other.backwardStepMillis),
         Math.max(lastSequence, other.lastSequence),
         rolledBack || other.rolledBack,
         Math.max(reportedEpoch, other.reportedEpoch));

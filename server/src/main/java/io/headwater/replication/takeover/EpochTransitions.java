@@ -247,12 +247,10 @@ public final class EpochTransitions {
     state.history =
         state.history.mergePeriods(
             List.of(
-                SourcePeriod.createOpen(position.epoch(), state.sourceSite, 0)
-                    .withEnd(context.getClock().getWallTimeMillis())
-                    .withLastSequence(
-                        state.source.isBehindSink()
-                            ? SourcePeriod.UNKNOWN_SEQUENCE
-                            : lastSequence)));
+                SourcePeriod.createClosed(
+                    state.sourceSite,
+                    context.readSourceTime(),
+                    state.source.isBehindSink() ? SourcePeriod.UNKNOWN_SEQUENCE : lastSequence)));
   }
 
   /**

@@ -158,7 +158,7 @@ public final class LossWindows {
   public static @Nullable Promotion describePromotion(
       History history, long takeoverEpoch, Predicate<String> isMember) {
     History.Branch takeover = history.findFirstBranch(takeoverEpoch);
-    Map<Long, Long> forkTimes = listForkTimes(history);
+    Map<Long, SourceTime> forkTimes = listForkTimes(history);
     long promotionMillis =
         history.periods().stream()
             .filter(period -> period.epoch() == takeoverEpoch)
@@ -168,24 +168,39 @@ public final class LossWindows {
     List<LossWindow> windows = new ArrayList<>();
     for (SourcePeriod period : history.periods()) {
       if (period.epoch() != history.getLastEpoch() && !isLossless(history, period)) {
-        long startMillis =
-            period.rolledBack()
-                ? period.startMillis()
-                : forkTimes.getOrDefault(period.epoch(), period.startMillis());
         windows.add(
-            new LossWindow(
-                period.epoch(),
-                period.sourceSite(),
-                startMillis,
-                Math.max(startMillis, period.isClosed() ? period.endMillis() : promotionMillis),
-                period.isClosed(),
-                period.isClosed() && period.reportedEpoch() < takeoverEpoch));
+            createWindow(period, forkTimes.get(period.epoch()), takeoverEpoch, promotionMillis));
       }
     }
     if (takeover == null || (takeoverEpoch == history.getRootEpoch() && windows.isEmpty())) {
       return null;
     }
     return combineWindows(history, takeover, promotionMillis, windows, isMember);
+  }
+
+  /**
+   * A closed window spans the readings from before and after each backward step of its source's
+   * clock.
+   */
+  private static LossWindow createWindow(
+      SourcePeriod period,
+      @Nullable SourceTime forkTime,
+      long takeoverEpoch,
+      long promotionMillis) {
+    SourceTime start =
+        forkTime == null || period.rolledBack()
+            ? new SourceTime(period.epoch(), period.startMillis(), 0)
+            : forkTime;
+    long stepMillis = Math.max(0, period.backwardStepMillis() - start.backwardStepMillis());
+    long startMillis = Watermark.subtractClockStep(start.wallMillis(), stepMillis);
+    long endMillis = period.isClosed() ? period.endMillis() + stepMillis : promotionMillis;
+    return new LossWindow(
+        period.epoch(),
+        period.sourceSite(),
+        startMillis,
+        Math.max(startMillis, endMillis),
+        period.isClosed(),
+        period.isClosed() && period.reportedEpoch() < takeoverEpoch);
   }
 
   /**
@@ -253,14 +268,14 @@ public final class LossWindows {
    * Returns, by epoch that all lineages of the head pass through, the time through which they are
    * complete in it.
    */
-  private static Map<Long, Long> listForkTimes(History history) {
-    Map<Long, Long> times = new TreeMap<>();
+  private static Map<Long, SourceTime> listForkTimes(History history) {
+    Map<Long, SourceTime> times = new TreeMap<>();
     long epoch = history.getLastEpoch();
     for (History.Branch branch : history.listLineage(0)) {
       if (branch.epoch() == epoch && !branch.isMarker()) {
         epoch = branch.completeThrough().epoch();
         if (epoch != Epochs.NONE) {
-          times.put(epoch, branch.completeThrough().wallMillis());
+          times.put(epoch, branch.completeThrough());
         }
       }
     }

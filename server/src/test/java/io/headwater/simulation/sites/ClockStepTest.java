@@ -85,7 +85,7 @@ final class ClockStepTest {
   }
 
   @Test
-  void provisionalWindowSpansTheReadingsBeforeAndAfterAStep() {
+  void closedWindowSpansTheReadingsBeforeAndAfterAStep() {
     sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);

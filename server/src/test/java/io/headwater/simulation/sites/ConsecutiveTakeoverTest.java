@@ -29,7 +29,7 @@ final class ConsecutiveTakeoverTest {
     rejoinSite(sites.siteA, sites.siteB);
 
     assertThat(sites.readKey(sites.siteB, sites.getAccount(0))).isEqualTo(transfer);
-    assertThat(sites.readKey(sites.siteA, sites.getAccount(0))).isEqualTo(transfer);
+    assertThat(sites.isDiverged(sites.siteA, sites.getAccount(0))).isTrue();
     sites.checkConvergence();
   }
 
@@ -137,7 +137,7 @@ final class ConsecutiveTakeoverTest {
     sites.writeKey(sites.siteC, sites.getAccount(1));
     rejoinSite(sites.siteB, sites.siteC);
 
-    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(2);
+    assertThat(applyLostWrites(sites.siteB).conflictCount()).isEqualTo(4);
 
     assertThat(sites.readKey(sites.siteC, sites.getAccount(2))).isEqualTo(ABSENT);
   }
@@ -172,7 +172,7 @@ final class ConsecutiveTakeoverTest {
 
     rejoinSite(sites.siteA, sites.siteC);
 
-    assertThat(applyLostWrites(sites.siteA).conflictCount()).isEqualTo(1);
+    assertThat(applyLostWrites(sites.siteA).appliedCount()).isZero();
 
     assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(firstTransfer);
   }

@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
@@ -74,7 +75,7 @@ final class FailureScenarioTest {
     var promotion = sites.deployment.operator.promoteSite(sites.siteB, 0);
     sites.waitUntil(promotion::isDone);
 
-    assertThat(promotion.exceptionNow()).hasMessageContaining("never completed a fullsync");
+    assertThat(promotion.exceptionNow()).hasMessageContaining("has completed a fullsync");
     sites.checkConvergence();
   }
 
@@ -208,9 +209,10 @@ final class FailureScenarioTest {
     sites.deployment.clients.submitBurst(sites.siteA, 0, keys.size(), false);
     sites.runForSeconds(2);
     sites.deployment.healLink(sites.siteA, sites.siteB);
-    sites.dropChecks(sites.siteB, keys.getLast().key.getSlotGroup());
+    sites.dropMessages(sites.siteB, SourceMessage.Check.class);
     sites.waitUntil(
-        () -> keys.stream().filter(key -> key.getRecord(sites.siteB) != null).count() > 1);
+        () -> sites.getLog(sites.siteB).position.equals(sites.getLog(sites.siteA).position));
+    sites.runForSeconds(1);
     sites.siteA.nodes.forEach(SiteNode::losePower);
     sites.runForSeconds(1);
     assertThat(sites.getLog(sites.siteB).isStreaming()).isFalse();

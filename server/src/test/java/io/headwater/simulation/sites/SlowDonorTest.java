@@ -83,6 +83,7 @@ final class SlowDonorTest {
     sites.runOperation(sites.siteA, Kind.MERGE, accounts[1], accounts[0]);
     sites.runForSeconds(2);
     sites.splitSites(sites.siteA);
+    sites.runForSeconds(10);
     sites.dropMessages(sites.siteB, SourceMessage.Check.class);
     var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
     sites.waitUntil(

@@ -112,7 +112,7 @@ final class TakeoverRegressionTest {
     sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteC);
     sites.isolateAllSites();
     sites.forcePromotion(sites.siteB, 0);
-    sites.runCommand(sites.siteB, site -> site.resetSink(sites.siteC.name, true, true));
+    sites.requireResult(sites.deployment.operator.resetSink(sites.siteB, sites.siteC));
     sites.dropMessages(sites.siteC, SourceMessage.Sketch.class);
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.waitUntilPositionInEpoch(sites.siteC, 2);
@@ -221,6 +221,22 @@ final class TakeoverRegressionTest {
 
     assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(write);
     assertThat(sites.listLostWrites(sites.siteA)).containsExactly(-1);
+  }
+
+  @Test
+  void listsALostDeleteBeyondTheTombstoneBound() {
+    var sites = ScriptedSites.startSitesWithoutTombstones();
+    int writeId = sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteB, sites.siteC);
+    sites.isolateSite(sites.siteA);
+    sites.deleteKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.promoteSite(sites.siteB, 0);
+
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(writeId);
+    assertThat(sites.listLostWrites(sites.siteA)).contains(-1);
   }
 
   @Test

@@ -54,24 +54,6 @@ final class UndetectedFaultTest {
   }
 
   @Test
-  void lostDeleteBeyondTheTombstoneBoundIsListed() {
-    var sites = ScriptedSites.startSitesWithoutTombstones();
-    int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(2);
-    sites.isolateSite(sites.siteA);
-    sites.deleteKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(2);
-    sites.promoteSite(sites.siteB, 0);
-    sites.deployment.network.healAll();
-    sites.waitUntilStreaming();
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(writeId);
-
-    List<Integer> lostWrites = sites.listLostWrites(sites.siteA);
-
-    assertStillFails(8, "lost delete", () -> assertThat(lostWrites).as("lost delete").contains(-1));
-  }
-
-  @Test
   void pausedLeaderAcknowledgesNoLostWriteAfterTheWindow() {
     // An identical run gives the time of the reply, so that the pause can directly precede it.
     var reference = ScriptedSites.startSites(3);
