@@ -99,7 +99,9 @@ final class SlowDonorTest {
 
     sites.isolateSite(siteD);
     sites.deliverAllMessages();
-    sites.waitUntil(() -> sites.getLog(sites.siteB).isSource());
+    // The first epoch needs a majority, which is gone.
+    sites.runForSeconds(15);
+    sites.forcePromotion(sites.siteB, 0);
 
     for (KeyHistory account : accounts) {
       assertThat(sites.readKey(sites.siteB, account)).isEqualTo(transferId);
