@@ -3,25 +3,19 @@ package io.headwater.command;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.WorkMeter;
+import io.headwater.keyspace.WriteSet;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects changes to a keyspace, which sees them only at {@link #commitChanges}. */
+/**
+ * A savepoint of a keyspace, which sees the changes only at {@link #commitChanges}. Savepoints
+ * nest: a transaction has one, and so has each of its commands.
+ */
 public final class StagedKeyspace implements Keyspace {
-  private static final byte[] DELETED = new byte[0];
-
   private final Keyspace parent;
-  private @Nullable Map<Key, byte[]> changes;
-  private @Nullable Set<Key> writtenAndDeletedKeys;
-  private @Nullable Set<Key> confirmedKeys;
-  private long changedBytes;
+  private final WriteSet writes = new WriteSet();
 
   public StagedKeyspace(Keyspace parent) {
     this.parent = parent;
@@ -29,97 +23,72 @@ public final class StagedKeyspace implements Keyspace {
 
   /** Returns the size of the keys and records that {@link #commitChanges} would write. */
   public long getChangedBytes() {
-    return changedBytes;
+    return writes.getByteCount();
   }
 
   public int getChangedKeyCount() {
-    return changes == null ? 0 : changes.size();
+    return writes.getKeyCount();
   }
 
   public void commitChanges() {
-    if (changes != null) {
-      for (Map.Entry<Key, byte[]> change : changes.entrySet()) {
-        if (change.getValue().length > 0) {
-          parent.putRecord(change.getKey(), change.getValue());
-        } else if (writtenAndDeletedKeys != null
-            && writtenAndDeletedKeys.contains(change.getKey())) {
-          parent.deleteWrittenRecord(change.getKey());
-        } else {
-          parent.deleteRecord(change.getKey());
-        }
-      }
-    }
-    if (confirmedKeys != null) {
-      confirmedKeys.forEach(parent::confirmRecord);
-    }
-    discardChanges();
+    writes.applyTo(parent);
+    writes.clear();
   }
 
   void discardChanges() {
-    changes = null;
-    writtenAndDeletedKeys = null;
-    confirmedKeys = null;
-    changedBytes = 0;
+    writes.clear();
   }
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
-    byte[] record = changes == null ? null : changes.get(key);
-    if (record == null) {
-      record = parent.getRecord(key);
-    }
+    byte[] record = writes.containsKey(key) ? writes.getRecord(key) : parent.getRecord(key);
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + (record == null ? 0L : record.length));
-    return record == null || record.length == 0 ? null : record;
+    return record;
   }
 
   @Override
   public boolean hasRecord(Key key) {
-    byte[] record = changes == null ? null : changes.get(key);
-    return record == null ? parent.hasRecord(key) : record.length > 0;
+    return writes.containsKey(key) ? writes.getRecord(key) != null : parent.hasRecord(key);
   }
 
   @Override
   public void putRecord(Key key, byte[] record) {
-    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + (long) record.length);
-    if (changes == null) {
-      changes = LinkedHashMap.newLinkedHashMap(1);
-    }
-    byte[] previous = changes.put(key, record);
-    changedBytes += record.length + (previous == null ? key.getBytes().length : -previous.length);
-    if (changes.size() > KeyValueService.MAX_OPERATION_KEYS) {
-      throw new CommandException(
-          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
-    }
-    if (changedBytes > KeyValueService.MAX_OPERATION_BYTES) {
-      throw CommandException.createSizeError(
-          "write", changedBytes, KeyValueService.MAX_OPERATION_BYTES);
-    }
+    writes.putRecord(key, record);
+    chargeWrite(record.length);
   }
 
   @Override
   public void deleteRecord(Key key) {
-    if (changes != null && changes.getOrDefault(key, DELETED).length > 0) {
-      deleteWrittenRecord(key);
-    } else {
-      putRecord(key, DELETED);
-    }
+    writes.deleteRecord(key);
+    chargeWrite(0);
   }
 
   @Override
   public void deleteWrittenRecord(Key key) {
-    if (writtenAndDeletedKeys == null) {
-      writtenAndDeletedKeys = new HashSet<>();
-    }
-    writtenAndDeletedKeys.add(key);
-    putRecord(key, DELETED);
+    writes.deleteWrittenRecord(key);
+    chargeWrite(0);
   }
 
   @Override
   public void confirmRecord(Key key) {
-    if (confirmedKeys == null) {
-      confirmedKeys = new LinkedHashSet<>();
+    writes.confirmRecord(key);
+  }
+
+  @Override
+  public void recordFlush() {
+    writes.recordFlush();
+  }
+
+  private void chargeWrite(long recordBytes) {
+    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + recordBytes);
+    if (writes.exceedsKeyLimit(/* countingConfirmedKeys= */ false)) {
+      throw new CommandException(
+          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
     }
-    confirmedKeys.add(key);
+    if (writes.exceedsByteLimit()) {
+      throw CommandException.createSizeError(
+          "write", writes.getByteCount(), KeyValueService.MAX_OPERATION_BYTES);
+    }
   }
 
   @Override

@@ -6,7 +6,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.link.Packet;
-import io.headwater.partition.Replica;
+import io.headwater.partition.ReplicaView;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
@@ -26,7 +26,7 @@ final class RequestReceiver {
 
   private final ForwardingContext context;
   private final LeaderView view;
-  private final Replica replica;
+  private final ReplicaView replica;
   private final ReplyQueue replies;
   private final HeapBudget.Account logMemory;
   private final Map<LeaderView.Session, RequestLog> logs = new HashMap<>();

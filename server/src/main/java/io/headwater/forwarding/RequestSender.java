@@ -6,7 +6,7 @@ import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.partition.PartitionState;
 import io.headwater.partition.Quarantine;
-import io.headwater.partition.Replica;
+import io.headwater.partition.ReplicaView;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
@@ -44,7 +44,7 @@ final class RequestSender {
 
   private final ForwardingContext context;
   private final LeaderView view;
-  private final Replica replica;
+  private final ReplicaView replica;
   private final Deque<UnsentRequest> unsentRequests = new ArrayDeque<>();
   private final Map<Long, SentRequest> sentRequestsByNumber = new LinkedHashMap<>();
   private final Deque<UnappliedRequest> unappliedRequests = new ArrayDeque<>();

@@ -3,6 +3,7 @@ package io.headwater.keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -12,6 +13,10 @@ import java.util.List;
 public interface Operation {
   /** After scripts have run for this long, their thread attends to its other work. */
   Duration SCRIPT_TIME_SLICE = Duration.ofMillis(10);
+
+  static void failOperations(Collection<? extends Operation> operations, Failure failure) {
+    operations.forEach(operation -> operation.onFailure(failure));
+  }
 
   /** Returns the keys that {@link #execute} accesses, other than in a scan or a script. */
   List<Key> getKeys();

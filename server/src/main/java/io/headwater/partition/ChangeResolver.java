@@ -30,7 +30,7 @@ final class ChangeResolver {
   List<Mutation> resolveChanges(LogEntry entry) {
     List<Change> changes = entry.decodeChanges();
     Iterator<Optional<KeyMetadata>> replacedMetadata = entry.replacedMetadata().iterator();
-    EntryReservation.announceChanges(
+    EntryCosts.announceChanges(
         changes.size(), changes.stream().mapToLong(Change::recordBytes).sum());
     prefetchBases(changes);
     List<Mutation> mutations = new ArrayList<>(changes.size());
@@ -49,7 +49,7 @@ final class ChangeResolver {
         keys.add(change.key());
       }
     }
-    store.loadStates(keys, states, LoadedStates.MAX_RECORD_BYTES);
+    store.loadStates(keys, states, EntryCosts.MAX_PREFETCHED_BYTES);
   }
 
   private Mutation resolveChange(Change change, Iterator<Optional<KeyMetadata>> replacedMetadata) {

@@ -59,7 +59,7 @@ final class KeyExpirer {
     if (batchInFlight || leader.getWriteFailure() != null) {
       return;
     }
-    Replica replica = leader.getReplica();
+    ReplicaView replica = leader.getReplica();
     List<Key> keys =
         replica
             .getStore()
@@ -68,7 +68,7 @@ final class KeyExpirer {
       allowance = 0;
     } else if (allowance >= BATCH_SIZE) {
       allowance -= BATCH_SIZE;
-    } else if (!permit.tryAcquire(leader)) {
+    } else if (!permit.tryAcquire(leader.getScheduler())) {
       return;
     }
     if (!keys.isEmpty()) {
@@ -80,7 +80,7 @@ final class KeyExpirer {
 
   private void finishBatch(boolean continuing) {
     batchInFlight = false;
-    permit.releasePermit(leader);
+    permit.releasePermit(leader.getScheduler());
     if (continuing) {
       deleteExpiredKeys();
     }

@@ -6,7 +6,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import org.jspecify.annotations.Nullable;
 
-/** The evaluated state of a partition's keys; see {@link Leader}. */
+/** The evaluated state of a partition's keys; see {@link PendingState}. */
 interface KeyStates {
   /** Returns the record or tombstone of {@code key}, or null. */
   @Nullable KeyState getKeyState(Key key);

@@ -168,7 +168,7 @@ final class LargeOperations {
       }
     }
     if (executions.isEmpty()) {
-      WritePipeline.failOperations(deferred, Failure.NOT_LEADER);
+      Operation.failOperations(deferred, Failure.NOT_LEADER);
       deferred.clear();
     }
   }
@@ -203,7 +203,7 @@ final class LargeOperations {
 
   private void requestPermit(Execution execution) {
     blockSlots(execution.operation);
-    getPermit(execution).acquirePermit(leader, () -> startExecution(execution));
+    getPermit(execution).acquirePermit(leader.getScheduler(), () -> startExecution(execution));
   }
 
   private void removeExecution(Execution execution) {
@@ -213,10 +213,10 @@ final class LargeOperations {
 
   private void releaseResources(Execution execution) {
     if (execution.reads != null) {
-      leader.closeReads(execution.reads);
+      leader.getPendingState().closeReads(execution.reads);
       execution.reads = null;
     }
-    getPermit(execution).releasePermit(leader);
+    getPermit(execution).releasePermit(leader.getScheduler());
   }
 
   private LeaderPermit getPermit(Execution execution) {
@@ -260,9 +260,9 @@ final class LargeOperations {
       return;
     }
     execution.running = true;
-    OptimisticReads reads = leader.openReads();
+    OptimisticReads reads = leader.getPendingState().openReads();
     execution.reads = reads;
-    Replica replica = leader.getReplica();
+    ReplicaView replica = leader.getReplica();
     replica
         .getContext()
         .readExecutor()

@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets one leader of a node at a time do a kind of work. Thread-safe. */
 final class LeaderPermit {
-  private record Request(Leader leader, Runnable task) {}
+  private record Request(LeaderScheduler leader, Runnable task) {}
 
   private final Deque<Request> requests = new ArrayDeque<>();
-  private @Nullable Leader holder;
+  private @Nullable LeaderScheduler holder;
 
-  synchronized boolean tryAcquire(Leader leader) {
+  synchronized boolean tryAcquire(LeaderScheduler leader) {
     if (holder != null) {
       return false;
     }
@@ -20,13 +20,13 @@ final class LeaderPermit {
   }
 
   /** Runs {@code task} as a task of {@code leader} once it holds the permit. */
-  synchronized void acquirePermit(Leader leader, Runnable task) {
+  synchronized void acquirePermit(LeaderScheduler leader, Runnable task) {
     requests.add(new Request(leader, task));
     grantPermit();
   }
 
   /** Releases the permit if {@code leader} holds it, and withdraws its request. */
-  synchronized void releasePermit(Leader leader) {
+  synchronized void releasePermit(LeaderScheduler leader) {
     requests.removeIf(request -> request.leader.equals(leader));
     if (leader.equals(holder)) {
       holder = null;

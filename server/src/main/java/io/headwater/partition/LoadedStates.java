@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader has read from its store for the current entry, so that it reads each key once. */
 final class LoadedStates {
-  static final long MAX_RECORD_BYTES = 4 << 20;
 
   private final PartitionView store;
   private Map<Key, @Nullable KeyState> states = new HashMap<>();
@@ -71,10 +70,10 @@ final class LoadedStates {
   }
 
   private void loadStates(List<Key> keys) {
-    if (recordBytes > MAX_RECORD_BYTES) {
+    if (recordBytes > EntryCosts.MAX_PREFETCHED_BYTES) {
       clear();
     }
-    recordBytes += store.loadStates(keys, states, MAX_RECORD_BYTES);
+    recordBytes += store.loadStates(keys, states, EntryCosts.MAX_PREFETCHED_BYTES);
   }
 
   private void loadMetadata(List<Key> keys) {

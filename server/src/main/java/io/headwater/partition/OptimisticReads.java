@@ -4,7 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Slots;
-import io.headwater.storage.PartitionStore;
+import io.headwater.storage.PartitionView;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,8 +24,9 @@ final class OptimisticReads implements KeyStates {
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
-  private final Leader leader;
-  private final PartitionStore store;
+  private final KeyStates evaluatedStates;
+  private final UnappliedChanges unappliedChanges;
+  private final PartitionView store;
 
   /** Set before a read, so that each change either precedes it or reaches {@link #changedKeys}. */
   private @Nullable Key lastKey;
@@ -39,15 +40,17 @@ final class OptimisticReads implements KeyStates {
 
   private boolean outdated;
 
-  OptimisticReads(Leader leader) {
-    this.leader = leader;
-    this.store = leader.getReplica().getStore();
+  OptimisticReads(
+      KeyStates evaluatedStates, UnappliedChanges unappliedChanges, PartitionView store) {
+    this.evaluatedStates = evaluatedStates;
+    this.unappliedChanges = unappliedChanges;
+    this.store = store;
   }
 
   @Override
   public @Nullable KeyState getKeyState(Key key) {
     beginRead(key);
-    Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
+    Mutation mutation = unappliedChanges.findNewestMutation(key);
     KeyState state = mutation != null ? mutation.next() : store.getState(key);
     recordRead(key, Optional.ofNullable(state).map(KeyState::metadata));
     return state;
@@ -56,7 +59,7 @@ final class OptimisticReads implements KeyStates {
   @Override
   public @Nullable KeyMetadata getKeyMetadata(Key key) {
     beginRead(key);
-    Mutation mutation = leader.getUnappliedChanges().findNewestMutation(key);
+    Mutation mutation = unappliedChanges.findNewestMutation(key);
     Optional<KeyMetadata> metadata =
         mutation != null
             ? Optional.ofNullable(mutation.next()).map(KeyState::metadata)
@@ -108,7 +111,7 @@ final class OptimisticReads implements KeyStates {
       return true;
     }
     KeyMetadata first = result.orElse(null);
-    KeyMetadata current = leader.getKeyMetadata(key);
+    KeyMetadata current = evaluatedStates.getKeyMetadata(key);
     return Objects.equals(first, current)
         || (current == null && first != null && first.isTombstone());
   }

@@ -30,6 +30,17 @@ final class ReadPipeline {
   /** A larger record would delay the other connections of the caller's event loop. */
   private static final int MAX_INLINE_RECORD_BYTES = 32 << 10;
 
+  /** The replica that a pipeline reads. */
+  interface Host extends ReplicaView {
+    /** Thread-safe. */
+    RaftGroup getRaftGroup();
+
+    ReadBarrier getReadBarrier();
+
+    /** Gives up the replica's state. Call it on the partition's scheduler. */
+    void handleDamage(DamagedDataException damage);
+  }
+
   private enum Outcome {
     SUCCEEDED,
     EXPIRED_KEY_READ,
@@ -55,7 +66,7 @@ final class ReadPipeline {
     }
   }
 
-  private final Replica replica;
+  private final Host replica;
   private final RestartReadGate restartGate;
 
   /**
@@ -66,7 +77,7 @@ final class ReadPipeline {
   /** A read without a snapshot counts only if this is the same object before and after it. */
   private volatile ReadFilter filter = ReadFilter.CLOSED;
 
-  ReadPipeline(Replica replica, RestartReadGate restartGate) {
+  ReadPipeline(Host replica, RestartReadGate restartGate) {
     this.restartGate = restartGate;
     this.replica = replica;
   }
@@ -99,7 +110,7 @@ final class ReadPipeline {
    */
   void submitOperations(List<? extends Operation> operations) {
     if (!replica.isServing()) {
-      WritePipeline.failOperations(operations, Failure.LOADING);
+      Operation.failOperations(operations, Failure.LOADING);
       return;
     }
     replica
@@ -113,7 +124,7 @@ final class ReadPipeline {
                     operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess));
               }
             },
-            () -> WritePipeline.failOperations(operations, Failure.UNAVAILABLE));
+            () -> Operation.failOperations(operations, Failure.UNAVAILABLE));
   }
 
   /**
@@ -135,7 +146,8 @@ final class ReadPipeline {
           || restartGate.isClosed()
           || hasPendingTransition(leader, keys)) {
         awaitingApply.add(operation);
-      } else if (keys.size() > 1 || leader.getUnappliedChanges().containsKey(keys.getFirst())) {
+      } else if (keys.size() > 1
+          || leader.getPendingState().getUnappliedChanges().containsKey(keys.getFirst())) {
         deferred.add(operation);
       } else if (tryExecuteCached(operation)) {
         unconfirmed.addOperation(operation);
@@ -158,7 +170,7 @@ final class ReadPipeline {
               runOnReadPool(deferred, operation -> runAtIndex(leader, operation, index));
             } else {
               unconfirmed.endRound(operation -> operation.onFailure(Failure.UNAVAILABLE));
-              WritePipeline.failOperations(deferred, Failure.UNAVAILABLE);
+              Operation.failOperations(deferred, Failure.UNAVAILABLE);
             }
           });
     }
@@ -217,7 +229,8 @@ final class ReadPipeline {
     long unpublishedGroups = replica.getAppliedState().getUnpublishedGroups();
     Map<Key, KeyState> committedStates = new HashMap<>();
     for (Key key : keys) {
-      UnappliedChanges.Node node = leader.getUnappliedChanges().findCommittedNode(key, index);
+      UnappliedChanges.Node node =
+          leader.getPendingState().getUnappliedChanges().findCommittedNode(key, index);
       if (node == null || SlotGroups.containsKey(unpublishedGroups, key)) {
         continue;
       }

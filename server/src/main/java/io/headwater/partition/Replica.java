@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The local replica of a partition. */
-public final class Replica {
+public final class Replica implements ReadPipeline.Host {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   /** Bounds the memory of one store batch, and the time for which other partitions wait for it. */
@@ -143,7 +143,7 @@ public final class Replica {
         });
   }
 
-  /** See {@link KeyValueService#submitReads}. Thread-safe. */
+  @Override
   public void submitReads(boolean followerAllowed, List<? extends Operation> operations) {
     Leadership current = leadership;
     if (current != null) {
@@ -151,11 +151,11 @@ public final class Replica {
     } else if (followerAllowed) {
       reads.submitOperations(operations);
     } else {
-      WritePipeline.failOperations(operations, Failure.NOT_LEADER);
+      Operation.failOperations(operations, Failure.NOT_LEADER);
     }
   }
 
-  /** See {@link KeyValueService#submitWrites}. Thread-safe. */
+  @Override
   public void submitWrites(List<? extends Operation> operations) {
     scheduler.executeInBatch(
         () -> prefetcher.runAfterPrefetch(operations, () -> acceptWrites(operations)));
@@ -164,7 +164,7 @@ public final class Replica {
   private void acceptWrites(List<? extends Operation> operations) {
     Leadership current = leadership;
     if (current == null) {
-      WritePipeline.failOperations(operations, Failure.NOT_LEADER);
+      Operation.failOperations(operations, Failure.NOT_LEADER);
     } else {
       current.writes.submitOperations(operations);
     }
@@ -188,16 +188,13 @@ public final class Replica {
     scheduler.execute(() -> handleDamage(new DamagedDataException(cause)));
   }
 
-  /**
-   * Returns whether the replica has valid state, the partition's data and a role that serves reads.
-   * Thread-safe.
-   */
+  @Override
   public boolean isServing() {
     StoreHeader current = header;
     return valid && !withheld && isReadable(current);
   }
 
-  /** Returns whether the {@link ServingGuard} refuses the applied state. Thread-safe. */
+  @Override
   public boolean isWithheld() {
     return withheld;
   }
@@ -212,41 +209,47 @@ public final class Replica {
     return header.state().position().sequence() != 0;
   }
 
-  /** Thread-safe. */
+  @Override
   public RaftGroup getRaftGroup() {
     return group.join();
   }
 
-  /** Thread-safe. */
+  @Override
   public PartitionState getAppliedState() {
     return header.state();
   }
 
-  /** Returns the last applied argument of {@link Leader#setReplicationState}, or an empty array. */
+  @Override
   public byte[] getAppliedReplicationState() {
     return header.replicationState();
   }
 
+  @Override
   public int getPartition() {
     return partition;
   }
 
+  @Override
   public PartitionStore getStore() {
     return store;
   }
 
+  @Override
   public Scheduler getScheduler() {
     return scheduler;
   }
 
+  @Override
   public ReplicaContext getContext() {
     return context;
   }
 
+  @Override
   public ChangeQueue getQueue() {
     return queue;
   }
 
+  @Override
   public RetainedSnapshot getRetainedSnapshot() {
     return retainedSnapshot;
   }
@@ -260,11 +263,13 @@ public final class Replica {
     return removedKeys.registerWatch(keys);
   }
 
-  RemovedKeys getRemovedKeys() {
+  @Override
+  public RemovedKeys getRemovedKeys() {
     return removedKeys;
   }
 
-  ReadBarrier getReadBarrier() {
+  @Override
+  public ReadBarrier getReadBarrier() {
     return readBarrier;
   }
 
@@ -284,7 +289,8 @@ public final class Replica {
     }
   }
 
-  void handleDamage(DamagedDataException damage) {
+  @Override
+  public void handleDamage(DamagedDataException damage) {
     damaged = true;
     if (valid) {
       LOGGER.error(
@@ -331,7 +337,7 @@ public final class Replica {
     Leadership current = leadership;
     StoreBatch batch = store.beginBatch();
     ChangeResolver resolver = new ChangeResolver(store);
-    List<Leader.Proposal> proposals = new ArrayList<>();
+    List<EntryBuilder.Proposal> proposals = new ArrayList<>();
     StoreHeader next = header;
     long batchBytes = 0;
     long restoredCopyId = 0;
@@ -350,7 +356,7 @@ public final class Replica {
       LargeAllocations.announceBytes(raftEntry.payload().length);
       LogEntry entry;
       if (current != null) {
-        proposals.add(current.leader.takeProposal());
+        proposals.add(current.leader.getEntryBuilder().takeProposal());
         entry = proposals.getLast().entry();
         retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(proposals.getLast().mutations(), batch);
@@ -381,7 +387,7 @@ public final class Replica {
     publishHeader(next);
     retainedSnapshot.updateSnapshot(next.state());
     if (current != null) {
-      proposals.forEach(current.leader::releaseProposal);
+      proposals.forEach(current.leader.getEntryBuilder()::releaseProposal);
       proposals.forEach(proposal -> current.leader.runTask(proposal.onApplied()));
       current.leader.runTask(current.listener::onEntriesApplied);
     }
@@ -431,7 +437,15 @@ public final class Replica {
     @Override
     public void onLeadershipGained(long term) {
       if (valid) {
-        Leader leader = new Leader(Replica.this, term);
+        var tasks =
+            new LeaderScheduler(
+                scheduler,
+                context.backgroundExecutor(),
+                context.clock(),
+                store,
+                readBarrier,
+                Replica.this::handleDamage);
+        Leader leader = new Leader(Replica.this, getRaftGroup(), term, tasks);
         LeaderListener listener = listenerFactory.apply(leader);
         leader.setAdmissionCheck(listener::getWriteFailure);
         leadership = new Leadership(leader, listener, new WritePipeline(leader, listener));

@@ -104,18 +104,19 @@ public final class TombstonePurger {
     }
     Version through = overBound ? limit : Version.min(confirmed, limit);
     // The permit bounds the heap of the large entries of a node.
-    boolean overflowing = excessBytes > maxBytes.getAsLong() / 4 && permit.tryAcquire(leader);
+    boolean overflowing =
+        excessBytes > maxBytes.getAsLong() / 4 && permit.tryAcquire(leader.getScheduler());
     var batch = new Batch(through, overBound ? resumeVersion : null, overflowing ? excessBytes : 0);
     batch.collectKeys(store);
     List<Key> keys = batch.keys;
     if (!batch.isFull()) {
       nextPurgeNanos = getNanoTime() + IDLE_INTERVAL_NANOS;
-    } else if (!overBound && !permit.tryAcquire(leader)) {
+    } else if (!overBound && !permit.tryAcquire(leader.getScheduler())) {
       // All partitions release their tombstones at the end of a catch-up.
       return;
     }
     if (keys.isEmpty()) {
-      permit.releasePermit(leader);
+      permit.releasePermit(leader.getScheduler());
       return;
     }
     leader.prefetchKeys(new KeyReads(List.of(), keys));
@@ -130,7 +131,7 @@ public final class TombstonePurger {
     leader.commitEntry(
         () -> {
           committing = false;
-          permit.releasePermit(leader);
+          permit.releasePermit(leader.getScheduler());
         });
   }
 

@@ -1,21 +1,17 @@
 package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WriteSet;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +26,14 @@ final class WriteKeyspace implements Keyspace {
   private final KeyStates states;
   private final long timeMillis;
   private final boolean timeSliced;
-  private final Map<Key, byte @Nullable []> stagedRecords = new LinkedHashMap<>();
+  private final WriteSet writes = new WriteSet();
 
-  /** See {@link #confirmRecord}. */
-  private final Set<Key> confirmedKeys = new LinkedHashSet<>();
-
-  /** These get a tombstone even without a stored record, so that {@code WATCH} sees the change. */
-  private final Set<Key> writtenAndDeletedKeys = new HashSet<>();
-
-  /** The index in {@link #stagedRecords} of each key that is deleted because it has expired. */
+  /** The index in {@link #writes} of each key that is deleted because it has expired. */
   private final Map<Key, Integer> expiredKeyIndexes = new HashMap<>();
 
   private @Nullable Map<Key, byte @Nullable []> deltas;
   private @Nullable Key lastAccessedKey;
   private boolean accessesSeveralKeys;
-  private boolean beginsFlush;
   private int expiringRecordCount;
   private UnappliedChanges.@Nullable PendingEntry entry;
 
@@ -58,8 +47,8 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public byte @Nullable [] getRecord(Key key) {
     recordAccess(key);
-    if (stagedRecords.containsKey(key)) {
-      return stagedRecords.get(key);
+    if (writes.containsKey(key)) {
+      return writes.getRecord(key);
     }
     KeyState state = states.getKeyState(key);
     return state == null || deleteIfExpired(key, state.metadata()) ? null : state.record();
@@ -68,8 +57,8 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public boolean hasRecord(Key key) {
     recordAccess(key);
-    if (stagedRecords.containsKey(key)) {
-      return stagedRecords.get(key) != null;
+    if (writes.containsKey(key)) {
+      return writes.getRecord(key) != null;
     }
     KeyMetadata metadata = states.getKeyMetadata(key);
     return metadata != null && !metadata.isTombstone() && !deleteIfExpired(key, metadata);
@@ -100,7 +89,8 @@ final class WriteKeyspace implements Keyspace {
           ? metadata.version().isAfter(token)
           : !getChangeToken(key).equals(token);
     }
-    Mutation unappliedPurge = leader.getUnappliedChanges().findNewestMutation(key);
+    Mutation unappliedPurge =
+        leader.getPendingState().getUnappliedChanges().findNewestMutation(key);
     KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();
     return tombstone != null
         ? tombstone.version().isAfter(token)
@@ -119,33 +109,32 @@ final class WriteKeyspace implements Keyspace {
       deleteRecord(key);
     } else {
       expiringRecordCount += expiryMillis == Records.NO_EXPIRY ? 0 : 1;
-      stageRecord(key, record);
+      recordAccess(key);
+      writes.putRecord(key, record);
     }
   }
 
   @Override
   public void deleteRecord(Key key) {
-    if (stagedRecords.get(key) != null) {
-      writtenAndDeletedKeys.add(key);
-    }
-    stageRecord(key, null);
+    recordAccess(key);
+    writes.deleteRecord(key);
   }
 
   @Override
   public void deleteWrittenRecord(Key key) {
-    deleteRecord(key);
-    writtenAndDeletedKeys.add(key);
+    recordAccess(key);
+    writes.deleteWrittenRecord(key);
   }
 
   @Override
   public void confirmRecord(Key key) {
     recordAccess(key);
-    confirmedKeys.add(key);
+    writes.confirmRecord(key);
   }
 
   @Override
   public void recordFlush() {
-    beginsFlush = true;
+    writes.recordFlush();
   }
 
   @Override
@@ -179,32 +168,25 @@ final class WriteKeyspace implements Keyspace {
 
   /** Returns the keys that the operation has found expired. */
   List<Key> getExpiredKeys() {
-    return stagedRecords.keySet().stream().filter(expiredKeyIndexes::containsKey).toList();
+    return writes.getRecords().keySet().stream().filter(expiredKeyIndexes::containsKey).toList();
   }
 
   int getChangeCount() {
-    return stagedRecords.size();
+    return writes.getKeyCount();
   }
 
   /** Returns the size of the staged keys and records. */
   long countBytes() {
-    long byteCount = 0;
-    for (Map.Entry<Key, byte @Nullable []> staged : stagedRecords.entrySet()) {
-      byte[] record = staged.getValue();
-      byteCount += staged.getKey().getBytes().length + (record == null ? 0 : record.length);
-    }
-
-    return byteCount;
+    return writes.getByteCount();
   }
 
   /** Returns why the staged changes cannot be stored, or null if they can. */
   @Nullable Failure checkLimits() {
-    if (countBytes() > KeyValueService.MAX_OPERATION_BYTES
-        || getChangeCount() + countConfirmedKeys() > KeyValueService.MAX_OPERATION_KEYS) {
+    if (writes.exceedsByteLimit() || writes.exceedsKeyLimit(/* countingConfirmedKeys= */ true)) {
       return Failure.TOO_LARGE;
     }
     return leader.getReplica().getContext().diskFull().getAsBoolean()
-            && stagedRecords.entrySet().stream()
+            && writes.getRecords().entrySet().stream()
                 .anyMatch(staged -> needsDiskSpace(staged.getKey(), staged.getValue()))
         ? Failure.DISK_FULL
         : null;
@@ -223,36 +205,34 @@ final class WriteKeyspace implements Keyspace {
   /** Computes the deltas that {@link #writeChanges} would otherwise compute. */
   void encodeChanges() {
     Map<Key, byte @Nullable []> encoded = new HashMap<>();
-    stagedRecords.forEach((key, record) -> encoded.put(key, states.encodeDelta(key, record)));
+    writes.getRecords().forEach((key, record) -> encoded.put(key, states.encodeDelta(key, record)));
     deltas = encoded;
   }
 
   /** Adds the staged changes to the leader's entry. */
-  void writeChanges(LeaderListener listener, boolean atomic) {
-    entry = leader.getPendingEntry();
-    if (beginsFlush) {
-      listener.onFlush();
-    }
+  void writeChanges(WriteObserver observer, boolean atomic) {
+    entry = leader.getEntryBuilder().getPendingEntry();
     // A change can depend on a key that the operation has only read, or has left unchanged.
     boolean transactional = atomic && accessesSeveralKeys;
-    stagedRecords.forEach(
-        (key, record) -> {
-          if (changesRecord(key)) {
-            leader.writeRecord(
-                key,
-                record,
-                deltas != null ? deltas.get(key) : leader.encodeDelta(key, record),
-                transactional);
-          } else {
-            listener.onUnchangedWrite(key);
-          }
-        });
-    confirmedKeys.forEach(listener::onUnchangedWrite);
-  }
-
-  private void stageRecord(Key key, byte @Nullable [] record) {
-    recordAccess(key);
-    stagedRecords.put(key, record);
+    writes
+        .getRecords()
+        .forEach(
+            (key, record) -> {
+              if (changesRecord(key)) {
+                leader
+                    .getEntryBuilder()
+                    .writeRecord(
+                        key,
+                        record,
+                        deltas != null
+                            ? deltas.get(key)
+                            : leader.getPendingState().encodeDelta(key, record),
+                        transactional);
+              } else {
+                writes.confirmRecord(key);
+              }
+            });
+    observer.observeWrites(writes);
   }
 
   private void recordAccess(Key key) {
@@ -260,25 +240,16 @@ final class WriteKeyspace implements Keyspace {
     lastAccessedKey = key;
   }
 
-  /** Each of these keys can add a row to the log entry. */
-  private long countConfirmedKeys() {
-    return confirmedKeys.isEmpty()
-        ? 0
-        : confirmedKeys.stream().filter(key -> !stagedRecords.containsKey(key)).count();
-  }
-
   /** Returns whether the staged {@code key} needs a new version. */
   private boolean changesRecord(Key key) {
-    return stagedRecords.get(key) != null
-        || hasStoredRecord(key)
-        || writtenAndDeletedKeys.contains(key);
+    return writes.getRecord(key) != null || hasStoredRecord(key) || writes.isWrittenAndDeleted(key);
   }
 
   /** The delete is committed before the answer, so a slower clock cannot revive the key. */
   private boolean deleteIfExpired(Key key, KeyMetadata metadata) {
     boolean expired = metadata.expiryMillis() <= timeMillis;
     if (expired) {
-      expiredKeyIndexes.put(key, stagedRecords.size());
+      expiredKeyIndexes.put(key, writes.getKeyCount());
       deleteRecord(key);
     }
     return expired;

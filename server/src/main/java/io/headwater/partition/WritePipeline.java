@@ -9,7 +9,6 @@ import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -40,7 +39,7 @@ final class WritePipeline {
   private static final long MAX_OPERATION_ENTRY_BYTES = 74 << 20;
 
   private final Leader leader;
-  private final LeaderListener listener;
+  private final WriteObserver observer;
   private final EntryReservation memory;
   private final KeyExpirer expirer;
   private final LargeOperations largeOperations;
@@ -55,9 +54,9 @@ final class WritePipeline {
   private boolean closing;
   private @Nullable Runnable onDrained;
 
-  WritePipeline(Leader leader, LeaderListener listener) {
+  WritePipeline(Leader leader, WriteObserver observer) {
     this.leader = leader;
-    this.listener = listener;
+    this.observer = observer;
     this.memory = new EntryReservation(leader, this::resumeProposals);
     this.expirer = new KeyExpirer(leader, batch -> submitOperations(List.of(batch)));
     this.largeOperations =
@@ -71,7 +70,7 @@ final class WritePipeline {
 
   void submitOperations(List<? extends Operation> operations) {
     if (closing || waitingOperations.size() >= MAX_WAITING_OPERATIONS) {
-      failOperations(operations, closing ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+      Operation.failOperations(operations, closing ? Failure.UNAVAILABLE : Failure.OVERLOADED);
       return;
     }
     waitingOperations.addAll(operations);
@@ -100,7 +99,7 @@ final class WritePipeline {
 
   private void abortUnproposedOperations() {
     largeOperations.abortOperations();
-    failOperations(waitingOperations, Failure.NOT_LEADER);
+    Operation.failOperations(waitingOperations, Failure.NOT_LEADER);
     waitingOperations.clear();
   }
 
@@ -109,10 +108,6 @@ final class WritePipeline {
     for (Operation operation; (operation = operations.poll()) != null; ) {
       completion.accept(operation);
     }
-  }
-
-  static void failOperations(Collection<? extends Operation> operations, Failure failure) {
-    operations.forEach(operation -> operation.onFailure(failure));
   }
 
   /**
@@ -135,7 +130,7 @@ final class WritePipeline {
     if (refusal != null) {
       List<Operation> refused = List.copyOf(waitingOperations);
       waitingOperations.clear();
-      failOperations(refused, refusal);
+      Operation.failOperations(refused, refusal);
       refused.forEach(largeOperations::releaseResult);
       memory.cancelReservation();
     }
@@ -203,7 +198,7 @@ final class WritePipeline {
         && acceptedCount < MAX_ENTRY_OPERATIONS
         && keyCount < MAX_ENTRY_KEY_READS
         && entryUnits < WorkMeter.SHARED_THREAD_UNITS
-        && leader.getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
+        && leader.getEntryBuilder().getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
       keyCount += largeOperations.needsKeyReads(operation) ? operation.getKeys().size() : 0;
       if (largeOperations.tryDefer(operation)) {
@@ -215,7 +210,10 @@ final class WritePipeline {
           executed != null
               ? executed
               : new WriteKeyspace(
-                  leader, leader, timeMillis, !largeOperations.hasResult(operation));
+                  leader,
+                  leader.getPendingState(),
+                  timeMillis,
+                  !largeOperations.hasResult(operation));
       Failure failure;
       long byteCount = 0;
       try {
@@ -250,7 +248,7 @@ final class WritePipeline {
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), byteCount)) {
-        keyspace.writeChanges(listener, operation.isAtomic());
+        keyspace.writeChanges(observer, operation.isAtomic());
         operation.setPosition(leader.getState().position());
         expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         accepted.add(waitingOperations.remove());
@@ -270,12 +268,14 @@ final class WritePipeline {
       proposedOperations.removeLast();
     } else {
       // An entry without changes still proves that this replica led when the operations read.
-      leader.commitEntry(
-          () -> completeOperations(accepted, Operation::onSuccess),
-          () -> {
-            proposedOperations.remove();
-            scheduleProposal();
-          });
+      leader
+          .getEntryBuilder()
+          .commitEntry(
+              () -> completeOperations(accepted, Operation::onSuccess),
+              () -> {
+                proposedOperations.remove();
+                scheduleProposal();
+              });
     }
     if (!waitingForMemory) {
       memory.cancelReservation();

@@ -1,6 +1,6 @@
 package io.headwater.replication;
 
-import io.headwater.partition.Replica;
+import io.headwater.partition.ReplicaView;
 import io.headwater.partition.Role;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -37,7 +37,7 @@ public record KeyVersion(
 
   /** Describes {@code key} in the applied state. */
   static KeyVersion describeKey(LeaderContext context, Key key) {
-    Replica replica = context.getReplica();
+    ReplicaView replica = context.getReplica();
     KeyMetadata metadata = context.getStore().getMetadata(key);
     KeyMetadata live = metadata == null || metadata.isTombstone() ? null : metadata;
     return new KeyVersion(

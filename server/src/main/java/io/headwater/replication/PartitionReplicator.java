@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.WriteSet;
 import io.headwater.link.Packet;
 import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
@@ -8,7 +9,6 @@ import io.headwater.partition.PartitionState;
 import io.headwater.partition.RepairFinisher;
 import io.headwater.partition.Role;
 import io.headwater.record.Epochs;
-import io.headwater.record.Key;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.DivergedKeys;
@@ -105,16 +105,14 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
-  public void onUnchangedWrite(Key key) {
-    if (role instanceof SourceRole) {
-      MissedRemovals.recordRemoval(context, key);
+  public void observeWrites(WriteSet writes) {
+    if (writes.beginsFlush()) {
+      state.takeover.flushEpoch = state.epoch;
+      context.addStateToEntry();
     }
-  }
-
-  @Override
-  public void onFlush() {
-    state.takeover.flushEpoch = state.epoch;
-    context.addStateToEntry();
+    if (role instanceof SourceRole && !writes.getConfirmedKeys().isEmpty()) {
+      writes.getConfirmedKeys().forEach(key -> MissedRemovals.recordRemoval(context, key));
+    }
   }
 
   @Override

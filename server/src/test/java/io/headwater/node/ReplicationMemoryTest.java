@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Keyspace;
-import io.headwater.partition.EntryReservation;
+import io.headwater.partition.EntryCosts;
 import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.Table;
@@ -138,7 +138,7 @@ class ReplicationMemoryTest {
         },
         CoreDeployment.TIMEOUT);
 
-    assertThat(EntryReservation.estimateHeapBytes(undoRows.size(), 0)).isLessThan(POOL_BYTES / 64);
+    assertThat(EntryCosts.estimateHeapBytes(undoRows.size(), 0)).isLessThan(POOL_BYTES / 64);
     deployment.waitUntilStreaming("b-1");
     assertThat(store.getKeyCount()).isEqualTo(keys.size());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WriteSet;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftConfig;
 import io.headwater.raft.RaftHost;
@@ -47,6 +48,7 @@ public final class PartitionHarness {
   public Failure writeFailure;
 
   public boolean diskFull;
+  public WriteObserver writeObserver = _ -> {};
 
   /** A process with one replica. */
   public final class Node {
@@ -154,10 +156,9 @@ public final class PartitionHarness {
       }
 
       @Override
-      public void onUnchangedWrite(Key key) {}
-
-      @Override
-      public void onFlush() {}
+      public void observeWrites(WriteSet writes) {
+        writeObserver.observeWrites(writes);
+      }
 
       @Override
       public void onEntriesApplied() {}

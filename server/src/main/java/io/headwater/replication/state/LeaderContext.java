@@ -1,8 +1,11 @@
 package io.headwater.replication.state;
 
+import io.headwater.partition.EntryBuilder;
 import io.headwater.partition.Leader;
+import io.headwater.partition.LeaderScheduler;
 import io.headwater.partition.PartitionState;
-import io.headwater.partition.Replica;
+import io.headwater.partition.PendingState;
+import io.headwater.partition.ReplicaView;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -24,7 +27,19 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
     leader.setReplicationState(state.encodeState());
   }
 
-  public Replica getReplica() {
+  public PendingState getPendingState() {
+    return leader.getPendingState();
+  }
+
+  public EntryBuilder getEntryBuilder() {
+    return leader.getEntryBuilder();
+  }
+
+  public LeaderScheduler getScheduler() {
+    return leader.getScheduler();
+  }
+
+  public ReplicaView getReplica() {
     return leader.getReplica();
   }
 

@@ -1,6 +1,6 @@
 package io.headwater.replication.stream;
 
-import io.headwater.partition.EntryReservation;
+import io.headwater.partition.EntryCosts;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -120,7 +120,7 @@ public final class DivergentTombstones {
             return false;
           }
           page.put(key, metadata);
-          heapBytes[0] += EntryReservation.estimateHeapBytes(1, key.getBytes().length);
+          heapBytes[0] += EntryCosts.estimateHeapBytes(1, key.getBytes().length);
           return heapBytes[0] < maxBytes;
         });
     return page;
