@@ -10,5 +10,11 @@
   With one writer, 256 MiB gives 561 MiB, and with 128 MiB the node closes the connection.
 - **Second failed attempt.** Other collectors under the same load with eight writers, one run each: 923 MiB by default, 909 MiB with the serial collector,
   901 MiB with G1 set to collect and shrink early, and 871 MiB with ZGC and a soft limit of 76 MiB. No such setting comes near 384 MiB.
-- **Test.** `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
+- **Fewer copies.** Four encoders copied a large array into their buffer and again into their result. `ByteWriter.createGathering` copies it once.
+  Under the same load, one run each, heap allocation per write fell from 12.3 to 9.3 times its size on one node, and from 38 to 30 on three.
+  The peak resident size did not follow: 1,016 MiB before, 978 and 1,005 MiB after.
+- **Why that is not enough.** Collections leave 80 to 230 MiB, but G1 lets large garbage fill the heap, to about 610 MiB, before its next one.
+  The other 390 MiB are outside the heap, and alone exceed the script's budget. Each write is there twice, as a record and as a queue row, in the redo log and again in a memtable.
+  A budget of 384 MiB needs values that are stored, logged and queued in chunks.
+- **Test.** `WritePipelineTest.largeWriteIsCopiedFewTimes` (39 copies in three simulated nodes before, 30 after); `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
 - **Cost.** In three sites of three nodes, a default node has 768 MiB for storage instead of 917 MiB.

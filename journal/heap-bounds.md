@@ -40,4 +40,4 @@ failed and every sink caught up. The changes were not measured separately. The f
 | 2, 3, 128 MiB | 24 of 20 MiB, incompressible | 983 MiB |
 | 2, 3, 1 GiB | The same | 973 MiB |
 
-A write is copied about ten times on its way through a node. Passing slices instead would lower the minimum.
+A write is copied about nine times on its way through a node. Passing slices instead would lower the minimum.

@@ -2,11 +2,14 @@ package io.headwater.binary;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,15 @@ public final class ByteWriter {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int MIN_REFERENCED_BYTES = 128 << 10;
+
+  /** An array that follows the first {@code offset} bytes of the buffer. */
+  private record Reference(int offset, byte[] bytes) {}
+
+  /** Null unless {@link #createGathering} has created this writer. */
+  private @Nullable List<Reference> references;
+
+  private int referencedBytes;
   private byte[] buffer;
   private int length;
 
@@ -28,6 +40,23 @@ public final class ByteWriter {
 
   public ByteWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /**
+   * Returns a writer that copies a large array only once, in {@link #toByteArray}. The caller must
+   * not modify written arrays until then, or call {@link #getBuffer}.
+   *
+   * @param initialCapacity counts each array as {@link #countBufferedBytes}
+   */
+  public static ByteWriter createGathering(int initialCapacity) {
+    var writer = new ByteWriter(initialCapacity);
+    writer.references = List.of();
+    return writer;
+  }
+
+  /** Returns the capacity that {@code source} takes in a writer of {@link #createGathering}. */
+  public static int countBufferedBytes(byte[] source) {
+    return source.length < MIN_REFERENCED_BYTES ? source.length : 0;
   }
 
   public ByteWriter writeByte(int value) {
@@ -78,7 +107,13 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeBytes(byte[] source) {
-    return writeBytes(source, 0, source.length);
+    if (source.length < MIN_REFERENCED_BYTES || references == null) {
+      return writeBytes(source, 0, source.length);
+    }
+    references = references.isEmpty() ? new ArrayList<>() : references;
+    references.add(new Reference(length, source));
+    referencedBytes = Math.addExact(referencedBytes, source.length);
+    return this;
   }
 
   public ByteWriter writeBytes(byte[] source, int offset, int count) {
@@ -125,20 +160,34 @@ public final class ByteWriter {
   }
 
   public int getLength() {
-    return length;
+    return length + referencedBytes;
   }
 
   /** Returns the backing array, which is valid up to {@link #getLength} until the next write. */
   public byte[] getBuffer() {
+    if (referencedBytes > 0) {
+      throw new IllegalStateException("the buffer lacks referencedBytes=" + referencedBytes);
+    }
     return buffer;
   }
 
   public void clear() {
     length = 0;
+    referencedBytes = 0;
+    references = references == null ? null : List.of();
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer, length);
+    if (references == null || referencedBytes == 0) {
+      return Arrays.copyOf(buffer, length);
+    }
+    ByteBuffer result = ByteBuffer.allocate(getLength());
+    int offset = 0;
+    for (Reference reference : references) {
+      result.put(buffer, offset, reference.offset - offset).put(reference.bytes);
+      offset = reference.offset;
+    }
+    return result.put(buffer, offset, length - offset).array();
   }
 
   /** Makes room for {@code count} more bytes. */

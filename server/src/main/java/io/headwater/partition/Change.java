@@ -101,9 +101,9 @@ public record Change(
   static byte[] encodeChanges(List<Change> changes, long epoch) {
     int capacity = 8;
     for (Change change : changes) {
-      capacity += 32 + change.key.getBytes().length + change.payload.length;
+      capacity += 32 + change.key.getBytes().length + ByteWriter.countBufferedBytes(change.payload);
     }
-    return new ByteWriter(capacity)
+    return ByteWriter.createGathering(capacity)
         .writeList(changes, (change, writer) -> change.writeTo(writer, epoch))
         .toByteArray();
   }

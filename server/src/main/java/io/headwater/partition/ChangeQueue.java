@@ -106,7 +106,7 @@ public final class ChangeQueue {
     observeRowSize(before, entry);
     if (entry.queued()) {
       byte[] value =
-          new ByteWriter(entry.changes().length + 10)
+          ByteWriter.createGathering(ByteWriter.countBufferedBytes(entry.changes()) + 10)
               .writeVarint(before.queueEndOffset())
               .writeBytes(entry.changes())
               .toByteArray();

@@ -89,11 +89,11 @@ record LogEntry(
   }
 
   byte[] encodeEntry() {
-    int capacity = changes.length + 256;
+    int capacity = ByteWriter.countBufferedBytes(changes) + 256;
     for (RowChange row : rows) {
-      capacity += row.key.length + row.argument.length + 32;
+      capacity += row.key.length + ByteWriter.countBufferedBytes(row.argument) + 32;
     }
-    ByteWriter writer = new ByteWriter(capacity).writeByte(FORMAT_VERSION);
+    ByteWriter writer = ByteWriter.createGathering(capacity).writeByte(FORMAT_VERSION);
     state.writeTo(writer);
     writer.writeNullableBytes(replicationState).writeList(rows, RowChange::writeTo);
     writer.writeBoolean(queued).writeSizedBytes(changes);

@@ -21,7 +21,7 @@ final class Outbox {
   }
 
   void addMessage(int nodeId, GroupReplica sender, Message message) {
-    ByteWriter batch = batches.computeIfAbsent(nodeId, _ -> new ByteWriter());
+    ByteWriter batch = batches.computeIfAbsent(nodeId, _ -> ByteWriter.createGathering(64));
     if (batch.getLength() == 0) {
       batch.writeByte(MessageCodec.FORMAT_VERSION);
       pendingNodeIds.add(nodeId);
