@@ -40,7 +40,8 @@ family, and several of those would run at once. Also rejected: starting full com
 | | Fixed | 0.31 s | 69 s | 11 s | 3.9 GB |
 
 The fixed build's slowest write came in the first seconds, while the flush rate was still rising. Its pressure stayed below 1 in the samples,
-so these runs do not exercise the throttle; only `CompactionBacklogTest` does. 250 million keys per node were not run.
+so these runs do not exercise the throttle. A build whose threshold was 16 runs instead of 60 did: it loaded 1.2 million keys at pressures of about 1.8
+at most, without an error, and its slowest `SET` took 0.80 s. At the lowest rate, a deep queue of large writes may therefore wait over 1 s. 250 million keys per node were not run.
 
 **The price is disk space in a bulk load of few partitions.** The stops had limited what was written during a full compaction. RocksDB deletes no file
 that is newer than a running job's first output, so all of that now stays until the job ends. A first run also had 5.8 GB of files waiting for deletion: `MAX_TRASH_RATIO = 1`
