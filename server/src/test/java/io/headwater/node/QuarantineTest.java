@@ -105,7 +105,8 @@ class QuarantineTest {
     sites.healLinks("b");
     assertThat(countQuarantinedKeys()).isEqualTo(keyCount);
 
-    assertThat(sites.discardWrites("c", DEFAULT).lostWriteCount()).isEqualTo(keyCount);
+    assertThat(sites.discardWrites("c", new WriteSelection(1, List.of())).lostWriteCount())
+        .isEqualTo(keyCount);
 
     assertThat(countQuarantinedKeys()).isZero();
   }

@@ -80,6 +80,47 @@ class LostWritesTest {
     awaitLostWriteCount(0);
   }
 
+  @Test
+  void sinkRefusesTheKeysThatAForcedPromotionLacksUntilTheyAreResolved() throws IOException {
+    String sink = "site-c";
+    deployment.start(3, 1, "--set=cluster.partition_count=4");
+    sendCommands(SOURCE, List.of("SET applied 5", "SET discarded 5"));
+    awaitCondition().until(() -> deployment.getSiteStatus(TARGET).path("key_count").asInt() == 2);
+    deployment.runLocal("link", "cut", "--reset", "--site=" + TARGET);
+    sendCommands(SOURCE, List.of("SET applied 8", "SET discarded 8", "SET created 8"));
+    awaitCondition().until(() -> deployment.getSiteStatus(sink).path("key_count").asInt() == 3);
+    awaitCondition()
+        .until(
+            () -> readKey(sink, "applied").equals("8") && readKey(sink, "discarded").equals("8"));
+    deployment.runAdmin(TARGET, "promote", "--yes", "--force").assertSuccess();
+    sendCommands(TARGET, List.of("INCR discarded"));
+    deployment.runLocal("link", "heal");
+    awaitCondition()
+        .until(() -> deployment.getSiteStatus(TARGET).path("quarantined_key_count").asInt() == 3);
+    awaitCondition().until(() -> deployment.runAdmin(sink, "lost-writes", "list").exitCode() == 0);
+
+    assertThat(readKey(sink, "applied")).startsWith("DIVERGED");
+    assertThat(deployment.runAdmin(TARGET, "status").output())
+        .contains("that reads refuse: 3 at site-c");
+    assertThat(deployment.runAdmin(sink, "lost-writes", "list", "--partial").output())
+        .containsPattern("quarantined +1 +\\S+ +string +superseded discarded");
+
+    CommandResult applied = deployment.runAdmin(sink, "lost-writes", "apply", "--yes");
+    assertThat(applied.output()).contains("Applied: 2.", "may have changed since: 1.");
+    assertThat(readKey(sink, "applied")).isEqualTo("8");
+    assertThat(readKey(sink, "discarded")).startsWith("DIVERGED");
+
+    deployment.runAdmin(sink, "lost-writes", "discard", "--yes").assertSuccess();
+    assertThat(readKey(sink, "discarded")).isEqualTo("6");
+    assertThat(deployment.getSiteStatus(sink).required("quarantined_key_count").asInt()).isZero();
+  }
+
+  /** Returns the value or the error. */
+  private String readKey(String site, String key) throws IOException {
+    var reply = deployment.getClient(site).sendCommand("GET", key).join();
+    return reply.error().isEmpty() ? reply.getText() : reply.error();
+  }
+
   private void awaitLostWriteCount(int expectedCount) {
     for (String site : List.of(SOURCE, TARGET)) {
       awaitCondition()

@@ -7,7 +7,9 @@ import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
 import io.headwater.replication.state.CommandCounts;
 import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayDeque;
@@ -19,8 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code lost-writes discard} in one partition. It releases the quarantined keys page by page,
- * and then deletes the selected groups in one log entry, so that a crash leaves no part of a group.
+ * One {@code lost-writes discard} in one partition. It deletes the selected groups in one log
+ * entry, so that a crash leaves no part of a group. If it selects only a part of the list, it first
+ * releases their quarantined keys page by page.
  */
 public final class LostWriteDiscard {
   private static final int MAX_PAGE_ROW_COUNT = 1024;
@@ -88,7 +91,7 @@ public final class LostWriteDiscard {
   private final WriteSelection selection;
   private final CompletableFuture<DiscardResult> result;
 
-  /** Rows are only added during a discard, so an equal count means that its reads saw all. */
+  /** Rows are only added during a discard, so an equal count means that there is no new one. */
   private long initialRowCount;
 
   public LostWriteDiscard(
@@ -121,7 +124,9 @@ public final class LostWriteDiscard {
 
   private void releaseKeys(List<Groups> selected, Deque<Groups> remaining) {
     Groups groups = remaining.poll();
-    if (groups == null || context.leader().getState().getQuarantinedKeyCount() == 0) {
+    if (groups == null
+        || isWholeListSelected()
+        || context.leader().getState().getQuarantinedKeyCount() == 0) {
       context
           .leader()
           .readInBackground(
@@ -140,6 +145,9 @@ public final class LostWriteDiscard {
               return page;
             },
             page -> {
+              if (!checkListUnchanged()) {
+                return;
+              }
               page.keys.forEach(key -> Quarantine.releaseKey(context.leader(), key));
               if (page.lastRowKey != null) {
                 remaining.addFirst(groups.withRange(groups.range().skipThrough(page.lastRowKey)));
@@ -148,10 +156,28 @@ public final class LostWriteDiscard {
             });
   }
 
+  private boolean isWholeListSelected() {
+    return selection.epoch() == WriteSelection.NO_EPOCH && selection.keys().isEmpty();
+  }
+
+  /** Fails the discard if a repair has listed a key that the operator cannot have seen. */
+  private boolean checkListUnchanged() {
+    boolean unchanged =
+        incidents.countAllWrites() == initialRowCount && new GroupRepairs(context).isSettled();
+    if (!unchanged) {
+      result.completeExceptionally(
+          new RequestRefusedException(
+              "a repair is listing further lost writes; review the list again"));
+    }
+    return unchanged;
+  }
+
   private void deleteGroups(List<RowCounter> selected) {
-    if (incidents.countAllWrites() != initialRowCount) {
-      startDiscard();
+    if (!checkListUnchanged()) {
       return;
+    }
+    if (isWholeListSelected()) {
+      Quarantine.releaseAllKeys(context.leader());
     }
     for (RowCounter counter : selected) {
       Groups groups = counter.groups;

@@ -127,7 +127,15 @@ public final class LostWriteRestore {
   /** Runs at a site that is the source itself, until {@code scope} closes. */
   public void attachLocalSource(LostWriteReceiver receiver, SessionScope scope) {
     attachSender(
-        (restore, statements) -> receiver.applyGroups(restore, statements, this::receiveReply),
+        (restore, statements) ->
+            receiver.applyGroups(
+                restore,
+                statements,
+                reply -> {
+                  if (!scope.isClosed()) {
+                    receiveReply(reply);
+                  }
+                }),
         scope);
   }
 

@@ -130,14 +130,19 @@ public final class UnresolvedWriteTable {
             .writeBytes(content.key.getBytes())
             .toByteArray();
     // A later source can bring a lost write back, and its successor can lose it again.
-    if (context.leader().findRow(Table.UNRESOLVED_WRITES, rowKey) == null) {
+    byte[] earlierValue = context.leader().findRow(Table.UNRESOLVED_WRITES, rowKey);
+    if (earlierValue == null) {
       incident.writeCount++;
     }
-    incident.hasQuarantinedKeys |= content.quarantined;
+    boolean quarantined =
+        content.quarantined
+            || (earlierValue != null
+                && decodeRow(Groups.selectAll(incident), rowKey, earlierValue).content.quarantined);
+    incident.hasQuarantinedKeys |= quarantined;
     ByteWriter value =
         new ByteWriter().writeByte(FORMAT_VERSION).writeNullableBytes(content.record);
     value.writeBoolean(content.superseded).writeNullable(content.replacedBy, Version::writeTo);
-    value.writeBoolean(content.quarantined).writeBoolean(content.uncertain);
+    value.writeBoolean(quarantined).writeBoolean(content.uncertain);
     value.writeNullable(content.fork, Version::writeTo);
     context.leader().changeRow(Table.UNRESOLVED_WRITES, rowKey, value.toByteArray());
   }
