@@ -1,6 +1,6 @@
 package io.headwater.forwarding;
 
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
@@ -43,9 +43,10 @@ final class ConfirmationWaiters {
    */
   void readAcknowledgedPosition(CompletableFuture<Version> result) {
     positionReads.add(new PositionRead(context.clock().getNanoTime(), result));
-    Leader leader = view.getLeader();
-    leader.confirmLeadership(
-        () -> result.complete(leader.getReplica().getAppliedState().position()));
+    PartitionLeader leader = view.getLeader();
+    leader
+        .getScheduler()
+        .confirmLeadership(() -> result.complete(leader.getReplica().getAppliedState().position()));
   }
 
   void answerWaiters() {

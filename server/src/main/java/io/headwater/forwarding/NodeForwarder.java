@@ -248,7 +248,9 @@ public final class NodeForwarder implements CrossSiteService {
               if (view == null) {
                 onNotLeader.run();
               } else {
-                view.getLeader().runTask(() -> task.accept(getForwarder(partition, view)));
+                view.getLeader()
+                    .getScheduler()
+                    .runTask(() -> task.accept(getForwarder(partition, view)));
               }
             });
   }

@@ -1,7 +1,7 @@
 package io.headwater.forwarding;
 
 import io.headwater.keyspace.Failure;
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicationControl;
 import java.time.Duration;
@@ -13,7 +13,7 @@ final class PartitionForwarder implements LeaderView.Listener {
   final RequestReceiver receiver;
   final ConfirmationWaiters waiters;
 
-  private final Leader leader;
+  private final PartitionLeader leader;
   private final ReplyQueue replies;
   private final Runnable onStopped;
   private boolean draining;
@@ -26,7 +26,7 @@ final class PartitionForwarder implements LeaderView.Listener {
     sender = new RequestSender(context, view);
     receiver = new RequestReceiver(context, view, replies);
     waiters = new ConfirmationWaiters(context, view, replies);
-    leader.scheduleRepeatedly(Duration.ofSeconds(1), receiver::evictExpiredRequests);
+    leader.getScheduler().scheduleRepeatedly(Duration.ofSeconds(1), receiver::evictExpiredRequests);
   }
 
   void submitRequest(ForwardedBatch batch, ForwardMessage.Request request) {

@@ -60,7 +60,7 @@ final class ReplyQueue {
     nextFlushNanos = context.clock().getNanoTime() + MIN_FLUSH_INTERVAL.toNanos();
     List<String> sites = List.copyOf(unflushedSites);
     unflushedSites.clear();
-    view.getLeader().runTask(() -> sites.forEach(view::flushStream));
+    view.getLeader().getScheduler().runTask(() -> sites.forEach(view::flushStream));
     replies.removeIf(this::trySendReply);
     sites.stream().map(context::findLink).filter(Objects::nonNull).forEach(SiteLink::flushPackets);
     replies.forEach(reply -> scheduleFlush(reply.site));

@@ -6,7 +6,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.link.Packet;
-import io.headwater.partition.ReplicaView;
+import io.headwater.partition.leader.ReplicaView;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.LeaderView;
@@ -141,7 +141,7 @@ final class RequestReceiver {
       operation.sendResult(operation.position);
     } else {
       committedOperations.add(operation);
-      view.getLeader().runTask(this::replyToAppliedOperations);
+      view.getLeader().getScheduler().runTask(this::replyToAppliedOperations);
     }
   }
 

@@ -2,7 +2,7 @@ package io.headwater.node;
 
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.forwarding.NodeForwarder;
-import io.headwater.partition.ReplicaContext;
+import io.headwater.partition.scheduling.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.state.ReplicationContext;

@@ -2,6 +2,24 @@ package io.headwater.partition;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.changelog.RemovedKeys;
+import io.headwater.partition.changelog.RetainedSnapshot;
+import io.headwater.partition.leader.EntryBuilder;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.ChangeResolver;
+import io.headwater.partition.log.KeyMutation;
+import io.headwater.partition.log.PartitionEntry;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.StoreHeader;
+import io.headwater.partition.read.ReadPipeline;
+import io.headwater.partition.read.RestartReadGate;
+import io.headwater.partition.scheduling.LeaderScheduler;
+import io.headwater.partition.scheduling.ReadBarrier;
+import io.headwater.partition.scheduling.ReplicaContext;
+import io.headwater.partition.write.Prefetcher;
+import io.headwater.partition.write.WritePipeline;
 import io.headwater.raft.LogPosition;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
@@ -36,13 +54,14 @@ public final class Replica implements ReadPipeline.Host {
   /** Bounds the memory of one store batch, and the time for which other partitions wait for it. */
   private static final long MAX_BATCH_BYTES = 1 << 20;
 
-  private record Leadership(Leader leader, LeaderListener listener, WritePipeline writes) {}
+  private record Leadership(
+      PartitionLeader leader, LeaderListener listener, WritePipeline writes) {}
 
   private final int partition;
   private final PartitionStore store;
   private final Scheduler scheduler;
   private final ReplicaContext context;
-  private final Function<Leader, LeaderListener> listenerFactory;
+  private final Function<PartitionLeader, LeaderListener> listenerFactory;
   private final ReplicationStateFormat stateFormat;
   private final ServingGuard guard;
   private final RestartReadGate restartGate;
@@ -76,7 +95,7 @@ public final class Replica implements ReadPipeline.Host {
       ReplicationStateFormat stateFormat,
       ServingGuard guard,
       Function<byte[], RestartReadGate.BarrierStatus> barrierStatus,
-      Function<Leader, LeaderListener> listenerFactory) {
+      Function<PartitionLeader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
     this.scheduler = scheduler;
@@ -200,7 +219,7 @@ public final class Replica implements ReadPipeline.Host {
   }
 
   private boolean isReadable(StoreHeader candidate) {
-    return candidate.state().role() != Role.REJOINING
+    return candidate.state().role() != PartitionRole.REJOINING
         && stateFormat.hasData(candidate.replicationState());
   }
 
@@ -354,14 +373,14 @@ public final class Replica implements ReadPipeline.Host {
                 .formatted(partition, current.leader.getTerm(), raftEntry.position()));
       }
       LargeAllocations.announceBytes(raftEntry.payload().length);
-      LogEntry entry;
+      PartitionEntry entry;
       if (current != null) {
         proposals.add(current.leader.getEntryBuilder().takeProposal());
         entry = proposals.getLast().entry();
         retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(proposals.getLast().mutations(), batch);
       } else {
-        entry = LogEntry.decodeEntry(raftEntry.payload());
+        entry = PartitionEntry.decodeEntry(raftEntry.payload());
         retainedSnapshot.prepareCommit(header.state(), entry.state());
         batchBytes += addMutations(resolver.resolveChanges(entry), batch);
       }
@@ -388,15 +407,15 @@ public final class Replica implements ReadPipeline.Host {
     retainedSnapshot.updateSnapshot(next.state());
     if (current != null) {
       proposals.forEach(current.leader.getEntryBuilder()::releaseProposal);
-      proposals.forEach(proposal -> current.leader.runTask(proposal.onApplied()));
-      current.leader.runTask(current.listener::onEntriesApplied);
+      proposals.forEach(proposal -> current.leader.getScheduler().runTask(proposal.onApplied()));
+      current.leader.getScheduler().runTask(current.listener::onEntriesApplied);
     }
   }
 
   /** Returns the size of the records that {@code mutations} have written or read. */
-  private long addMutations(List<Mutation> mutations, StoreBatch batch) {
+  private long addMutations(List<KeyMutation> mutations, StoreBatch batch) {
     long recordBytes = 0;
-    for (Mutation mutation : mutations) {
+    for (KeyMutation mutation : mutations) {
       batch.changeKey(mutation.key(), mutation.previous(), mutation.next(), mutation.delta());
       retainedSnapshot.recordOverwrite(mutation.previous());
       if (mutation.next() == null && mutation.previous() != null) {
@@ -445,7 +464,7 @@ public final class Replica implements ReadPipeline.Host {
                 store,
                 readBarrier,
                 Replica.this::handleDamage);
-        Leader leader = new Leader(Replica.this, getRaftGroup(), term, tasks);
+        PartitionLeader leader = new PartitionLeader(Replica.this, getRaftGroup(), term, tasks);
         LeaderListener listener = listenerFactory.apply(leader);
         leader.setAdmissionCheck(listener::getWriteFailure);
         leadership = new Leadership(leader, listener, new WritePipeline(leader, listener));

@@ -1,6 +1,8 @@
 package io.headwater.partition;
 
 import io.headwater.hashtree.TreeSummary;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.StoreHeader;
 import io.headwater.storage.Exporter;
 import java.util.concurrent.CompletableFuture;
 

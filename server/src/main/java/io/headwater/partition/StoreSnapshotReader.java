@@ -1,5 +1,6 @@
 package io.headwater.partition;
 
+import io.headwater.partition.log.StoreHeader;
 import io.headwater.raft.LogPosition;
 import io.headwater.raft.StateMachine;
 import io.headwater.storage.DamagedDataException;

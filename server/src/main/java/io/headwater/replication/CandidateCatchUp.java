@@ -155,7 +155,7 @@ final class CandidateCatchUp {
     long missingGroups = findMissingGroups(copy);
     var coverage = new Coverage();
     coverage.closeGap(LeafRange.ALL);
-    Version streamPosition = context.leader().getState().position();
+    Version streamPosition = context.getPendingState().getState().position();
     for (int slotGroup : SlotGroups.listGroups(missingGroups)) {
       coverage.setGap(
           slotGroup, context.state().coverage.getGroupPosition(slotGroup, streamPosition));

@@ -2,9 +2,9 @@ package io.headwater.replication;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Quarantine;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.repair.Quarantine;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
@@ -116,10 +116,13 @@ final class InboundHandshake {
     hello.openStartGap(state.coverage, start.position());
     state.sink.runId = start.runId();
     state.takeover.formerSinks = List.of();
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     // A former source that has lost no write needs no repair.
-    Role nextRole = reset ? Role.REJOINING : state.coverage.hasGap() ? partition.role() : Role.SINK;
-    context.leader().setState(partition.withRole(nextRole, start.position()));
+    PartitionRole nextRole =
+        reset
+            ? PartitionRole.REJOINING
+            : state.coverage.hasGap() ? partition.role() : PartitionRole.SINK;
+    context.getEntryBuilder().setState(partition.withRole(nextRole, start.position()));
     started = true;
     batches.requireEntry();
   }

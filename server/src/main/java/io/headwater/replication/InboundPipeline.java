@@ -3,8 +3,8 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
-import io.headwater.partition.EntryReservation;
-import io.headwater.partition.UndoLog;
+import io.headwater.partition.leader.EntryReservation;
+import io.headwater.partition.repair.UndoLog;
 import io.headwater.record.Key;
 import io.headwater.replication.fullsync.FullsyncReceiver;
 import io.headwater.replication.protocol.KeyReferences;
@@ -176,7 +176,7 @@ final class InboundPipeline {
     boolean continuing;
     do {
       evaluatePacket(inbox.element());
-      continuing = admitNextPacket() && context.leader().getEntryBytes() < MAX_ENTRY_BYTES;
+      continuing = admitNextPacket() && context.getEntryBuilder().getEntryBytes() < MAX_ENTRY_BYTES;
     } while (continuing && tryReserveMemory());
     if (failed || (packetLost && inbox.isEmpty())) {
       batches.runAfterCommit(this::resetSession);
@@ -273,7 +273,7 @@ final class InboundPipeline {
     return !next.readsAppliedState()
         || (!divergentTombstones.isPending()
             && batches.getUnappliedCount() == 0
-            && context.leader().getEntryBytes() == 0);
+            && context.getEntryBuilder().getEntryBytes() == 0);
   }
 
   /** Returns whether the keys of {@code next} are loaded; otherwise resumes once they are. */

@@ -1,7 +1,7 @@
 package io.headwater.replication;
 
-import io.headwater.partition.ReplicaView;
-import io.headwater.partition.Role;
+import io.headwater.partition.leader.ReplicaView;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
@@ -42,7 +42,7 @@ public record KeyVersion(
     KeyMetadata live = metadata == null || metadata.isTombstone() ? null : metadata;
     return new KeyVersion(
         context.getConfig().siteName(),
-        context.getAppliedState().role() == Role.SOURCE,
+        context.getAppliedState().role() == PartitionRole.SOURCE,
         replica.getPartition(),
         metadata == null ? State.ABSENT : live == null ? State.DELETED : State.PRESENT,
         metadata == null ? null : metadata.version().toString(),

@@ -1,6 +1,6 @@
 package io.headwater.replication;
 
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
@@ -50,7 +50,7 @@ public final class LeaderView {
   }
 
   /** Thread-safe. */
-  public Leader getLeader() {
+  public PartitionLeader getLeader() {
     return context.leader();
   }
 
@@ -178,7 +178,7 @@ public final class LeaderView {
 
   void reportProgress() {
     if (listener != null) {
-      context.leader().runTask(listener::onProgress);
+      context.getScheduler().runTask(listener::onProgress);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.headwater.replication;
 
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
@@ -252,7 +252,7 @@ final class LostWriteRequests {
   }
 
   private boolean isSource() {
-    return context.leader().getState().role() == Role.SOURCE;
+    return context.getPendingState().getState().role() == PartitionRole.SOURCE;
   }
 
   /** A partial list still has whole groups, because it has only whole slot groups. */

@@ -269,7 +269,7 @@ final class OutboundSession {
 
   private boolean isInQueue(SinkMessage.Hello received) {
     Version position = received.position();
-    return !context.leader().getState().queueStart().position().isAfter(position)
+    return !context.getPendingState().getState().queueStart().position().isAfter(position)
         && (position.epoch() == context.state().epoch || received.isComplete());
   }
 

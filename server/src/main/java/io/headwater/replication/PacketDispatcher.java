@@ -141,10 +141,10 @@ final class PacketDispatcher {
     if (role.get() instanceof SinkRole sink && sink.isReceivingSession()) {
       // The session's replies wait for the disk. An earlier reply would blame the relay for a
       // stall.
-      context.leader().commitEntry(sendPosition);
+      context.getEntryBuilder().commitEntry(sendPosition);
     } else {
       // A deposed leader would report less than its successor has confirmed.
-      context.leader().confirmLeadership(sendPosition);
+      context.getScheduler().confirmLeadership(sendPosition);
     }
   }
 
@@ -195,7 +195,7 @@ final class PacketDispatcher {
    */
   private boolean isUnwrittenSource() {
     return state.takeover.isOwnEpoch(state.history.getLastEpoch())
-        && context.leader().getState().position().sequence() == 0;
+        && context.getPendingState().getState().position().sequence() == 0;
   }
 
   /** The directive fences the partition before it has committed its own promise. */

@@ -3,11 +3,11 @@ package io.headwater.replication;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.WriteSet;
 import io.headwater.link.Packet;
-import io.headwater.partition.Leader;
 import io.headwater.partition.LeaderListener;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.RepairFinisher;
-import io.headwater.partition.Role;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.repair.RepairFinisher;
 import io.headwater.record.Epochs;
 import io.headwater.replication.backup.PartitionRestore;
 import io.headwater.replication.backup.RestoreStep;
@@ -65,15 +65,22 @@ final class PartitionReplicator implements LeaderListener {
   private ClockOffset storedClockOffset;
 
   PartitionReplicator(
-      Leader leader, ReplicationContext site, long replicaStartMillis, Runnable onStopped) {
+      PartitionLeader leader,
+      ReplicationContext site,
+      long replicaStartMillis,
+      Runnable onStopped) {
     this.replicaStartMillis = replicaStartMillis;
     this.state = PartitionMigration.loadState(leader);
     this.context = new LeaderContext(leader, state, site);
     this.onStopped = onStopped;
-    state.source.sinks.values().forEach(sink -> sink.closeRuns(leader.getState().position()));
+    state
+        .source
+        .sinks
+        .values()
+        .forEach(sink -> sink.closeRuns(leader.getPendingState().getState().position()));
     storedClockOffset = state.clockOffset;
     if (state.convertTimes(context.getClock(), site.peerClocks())) {
-      leader.execute(() -> context.commitState(() -> {}));
+      leader.getScheduler().execute(() -> context.commitState(() -> {}));
     }
     restore = new PartitionRestore(context);
     repairs = new GroupRepairs(context);
@@ -83,7 +90,7 @@ final class PartitionReplicator implements LeaderListener {
     status = new StatusReporter(context, this::getRole, this);
     view = new LeaderView(context, this::getRole);
     role = createRole();
-    leader.scheduleRepeatedly(TICK_INTERVAL, this::runTick);
+    leader.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
 
   @Override
@@ -141,7 +148,7 @@ final class PartitionReplicator implements LeaderListener {
   /** The next leader reports lag from the last checkpoint until its sessions have started. */
   void prepareLeadershipTransfer() {
     if (role instanceof SourceRole source) {
-      context.leader().runTask(source::commitSinkProgress);
+      context.getScheduler().runTask(source::commitSinkProgress);
     }
   }
 
@@ -177,14 +184,14 @@ final class PartitionReplicator implements LeaderListener {
     openRequests.removeIf(CompletableFuture::isDone);
     openRequests.add(result);
     try {
-      context.leader().runTask(request);
+      context.getScheduler().runTask(request);
     } catch (RequestRefusedException refusal) {
       result.completeExceptionally(refusal);
     }
   }
 
   void receivePacket(String remoteSite, Packet packet) {
-    context.leader().runTask(() -> dispatcher.receivePacket(remoteSite, packet));
+    context.getScheduler().runTask(() -> dispatcher.receivePacket(remoteSite, packet));
     view.reportProgress();
   }
 
@@ -197,7 +204,7 @@ final class PartitionReplicator implements LeaderListener {
   void probePartition(CompletableFuture<PartitionAnswer> result) {
     runWhen(
         () -> !isMigrating(),
-        () -> context.leader().confirmLeadership(() -> result.complete(status.getAnswer())));
+        () -> context.getScheduler().confirmLeadership(() -> result.complete(status.getAnswer())));
   }
 
   /** See {@link ReplicationControl#promiseEpoch}. */
@@ -208,7 +215,7 @@ final class PartitionReplicator implements LeaderListener {
         () -> {
           followDirective(context.getDirective());
           context
-              .leader()
+              .getEntryBuilder()
               .commitEntry(
                   () -> runWhen(repairs::isSettled, () -> result.complete(status.getAnswer())));
         });
@@ -281,7 +288,7 @@ final class PartitionReplicator implements LeaderListener {
                   if (role.equals(waiting)) {
                     changeRole(() -> EpochTransitions.createSource(context, epoch));
                   }
-                  context.leader().commitEntry(() -> result.complete(true));
+                  context.getEntryBuilder().commitEntry(() -> result.complete(true));
                 }));
   }
 
@@ -302,11 +309,11 @@ final class PartitionReplicator implements LeaderListener {
       }
       case RestoreStep.Install install -> {
         restore.installFiles(install);
-        context.leader().commitEntry(() -> result.complete(false));
+        context.getEntryBuilder().commitEntry(() -> result.complete(false));
       }
       case RestoreStep.Load part -> {
         if (restore.loadPart(part)) {
-          context.leader().commitEntry(() -> result.complete(false));
+          context.getEntryBuilder().commitEntry(() -> result.complete(false));
         } else {
           result.complete(false);
         }
@@ -314,7 +321,7 @@ final class PartitionReplicator implements LeaderListener {
       case RestoreStep.Finish finish -> {
         restore.finishLoading(finish);
         changeRole(() -> {});
-        context.leader().commitEntry(() -> result.complete(true));
+        context.getEntryBuilder().commitEntry(() -> result.complete(true));
       }
     }
   }
@@ -419,7 +426,7 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   private void logEpoch() {
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     LOGGER.info(
         "partition={} has promised epoch={} of {}, and has role={} at position={}",
         context.getReplica().getPartition(),
@@ -431,7 +438,8 @@ final class PartitionReplicator implements LeaderListener {
 
   /** The keys that a fork has replaced are listed before a client can write them. */
   private boolean isUnsettledSource() {
-    return context.leader().getState().role() == Role.SOURCE && !repairs.isSettled();
+    return context.getPendingState().getState().role() == PartitionRole.SOURCE
+        && !repairs.isSettled();
   }
 
   private SiteRole createRole() {
@@ -439,7 +447,7 @@ final class PartitionReplicator implements LeaderListener {
     if (state.tableMigration != null) {
       var migration = new PendingRole(PendingRole.Cause.MIGRATION);
       context
-          .leader()
+          .getScheduler()
           .execute(() -> PartitionMigration.migrateTables(context, migration::recordApplied));
       return migration;
     }
@@ -451,7 +459,7 @@ final class PartitionReplicator implements LeaderListener {
       pending.recordApplied();
       return pending;
     }
-    if (context.leader().getState().role() == Role.SOURCE) {
+    if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       return new SourceRole(context, new RestartBarrier(context, replicaStartMillis));
     }
     return context.isSourceSite() && state.epoch != Epochs.NONE

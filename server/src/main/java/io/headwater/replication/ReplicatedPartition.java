@@ -2,7 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
-import io.headwater.partition.ReplicaContext;
+import io.headwater.partition.scheduling.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
 import io.headwater.replication.backup.RestoreStep;
@@ -211,7 +211,7 @@ public final class ReplicatedPartition implements ReplicationControl {
         (leading, result) ->
             leading
                 .getContext()
-                .leader()
+                .getScheduler()
                 .confirmLeadership(
                     () ->
                         result.complete(

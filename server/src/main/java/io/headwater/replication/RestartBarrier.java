@@ -1,6 +1,6 @@
 package io.headwater.replication;
 
-import io.headwater.partition.RestartReadGate;
+import io.headwater.partition.read.RestartReadGate;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.runtime.Clock;
@@ -113,7 +113,7 @@ final class RestartBarrier {
     ReplicationState state = context.state();
     state.history =
         state.history.appendMarker(
-            context.leader().getState().position(), (int) context.createRandomId());
+            context.getPendingState().getState().position(), (int) context.createRandomId());
     sinks.forEach(SinkTracker::closeSession);
   }
 

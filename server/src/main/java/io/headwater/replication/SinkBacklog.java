@@ -1,6 +1,6 @@
 package io.headwater.replication;
 
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
@@ -57,7 +57,7 @@ final class SinkBacklog {
 
   /** Returns the position from which this sink may need the queue, or the end of the queue. */
   Version getOldestQueuedPosition() {
-    Version queueStart = context.leader().getState().queueStart().position();
+    Version queueStart = context.getPendingState().getState().queueStart().position();
     if (queueStart.isAfter(getUnreadPosition())) {
       return context.getAppliedState().position();
     }
@@ -96,7 +96,12 @@ final class SinkBacklog {
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */
   void countOverflow() {
     if (!record.backlogDropped
-        && context.leader().getState().queueStart().position().isAfter(getUnreadPosition())) {
+        && context
+            .getPendingState()
+            .getState()
+            .queueStart()
+            .position()
+            .isAfter(getUnreadPosition())) {
       record.backlogDropped = true;
       record.overflowCount++;
       LOGGER.warn(

@@ -1,8 +1,8 @@
 package io.headwater.replication;
 
 import io.headwater.link.Packet;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.TombstonePurger;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.write.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.SinkMessage;
@@ -94,7 +94,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
    * writes.
    */
   private void purgeTombstones() {
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     Version complete = context.state().coverage.getCompletePosition(partition.position());
     Version confirmed = Version.min(confirmedByAllSinks, complete);
     if (!context.state().hasDivergence()) {

@@ -3,7 +3,7 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.FullsyncRequests;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -115,7 +115,7 @@ final class SinkTracker {
   private static SinkRecord createRecord(LeaderContext context, String name) {
     ReplicationState state = context.state();
 
-    SinkRecord record = state.source.addSink(name, context.leader().getState().position());
+    SinkRecord record = state.source.addSink(name, context.getPendingState().getState().position());
     state.source.additionRevision =
         Math.max(state.source.additionRevision, context.getDirective().revision());
     record.tombstonesReleased = true;

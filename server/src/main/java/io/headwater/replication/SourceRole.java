@@ -2,9 +2,9 @@ package io.headwater.replication;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.QueueCursor;
-import io.headwater.partition.TombstonePurger;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.QueueCursor;
+import io.headwater.partition.write.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.ChangeIndex;
@@ -169,7 +169,7 @@ final class SourceRole implements SiteRole {
         bound
             - Math.min(bound / 4, MAX_QUEUE_MARGIN_BYTES)
             - CatchUpPolicy.getReservedBytes(context);
-    PartitionState evaluated = context.leader().getState();
+    PartitionState evaluated = context.getPendingState().getState();
     PartitionState applied = context.getAppliedState();
     if (evaluated.getQueueBytes() <= maxBytes
         || evaluated.queueStart().byteOffset() >= applied.queueEndOffset()) {
@@ -210,7 +210,7 @@ final class SourceRole implements SiteRole {
         if (sink != null) {
           sink.stopTracking("the sink was removed");
         }
-        source.removeSink(name, context.leader().getState().position());
+        source.removeSink(name, context.getPendingState().getState().position());
       }
     }
   }
@@ -233,7 +233,7 @@ final class SourceRole implements SiteRole {
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
     if (!receivers.isEmpty()) {
       context
-          .leader()
+          .getScheduler()
           .confirmLeadership(
               () -> {
                 if (!stopped) {
@@ -268,13 +268,13 @@ final class SourceRole implements SiteRole {
   private void commitCheckpoint(QueueCursor queueStart) {
     changeIndex.prepareTrim(queueStart);
     lastCheckpointNanos = context.getNanoTime();
-    PartitionState evaluated = context.leader().getState();
+    PartitionState evaluated = context.getPendingState().getState();
     Version confirmed =
         context.state().source.sinks.values().stream()
             .map(record -> record.completePosition)
             .reduce(context.getAppliedState().position(), Version::min);
     context
-        .leader()
+        .getEntryBuilder()
         .setState(
             evaluated.withRetention(
                 queueStart.byteOffset() > evaluated.queueStart().byteOffset()

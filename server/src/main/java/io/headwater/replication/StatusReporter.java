@@ -1,8 +1,8 @@
 package io.headwater.replication;
 
 import io.headwater.partition.LeaderListener;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.LeaderContext;
@@ -41,7 +41,7 @@ final class StatusReporter {
       return;
     }
     context
-        .leader()
+        .getScheduler()
         .confirmLeadership(() -> result.complete(getStatus(/* leadershipConfirmed= */ true)));
     context
         .getReplica()
@@ -78,8 +78,8 @@ final class StatusReporter {
     ReplicationState durable = readDurableState();
     SourceRole source = role.get() instanceof SourceRole current ? current : null;
     boolean writeInProgress =
-        applied.role() == Role.SOURCE
-            && !context.leader().getState().position().equals(applied.position())
+        applied.role() == PartitionRole.SOURCE
+            && !context.getPendingState().getState().position().equals(applied.position())
             && (source != null ? source.isDraining() : context.getDirective().draining());
     return new ReplicationStatus(
         durable.epoch,

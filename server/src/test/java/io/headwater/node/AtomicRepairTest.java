@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Topology;
-import io.headwater.partition.AppliedHeader;
+import io.headwater.partition.log.AppliedHeader;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;

@@ -391,7 +391,13 @@ class ForwardedWritesTest {
     sites.cutSite("a");
     sites.writeKey("a-1", "lost");
     Version lostPosition =
-        findLeader("a").findPartition(0).findLeaderView().getLeader().getState().position();
+        findLeader("a")
+            .findPartition(0)
+            .findLeaderView()
+            .getLeader()
+            .getPendingState()
+            .getState()
+            .position();
     assertThat(countConfirmations("a-1", lostPosition)).isZero();
     sites.awaitResult(sites.getOperations("b-1").promoteSite(false, 0));
     sites.network.healAll();

@@ -5,8 +5,8 @@ import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ class LostWriteListTest {
           PartitionState state = sites.getReplica("a").getAppliedState();
           return streamStarted
               ? state.position().epoch() != formerEpoch
-              : state.role() == Role.REJOINING;
+              : state.role() == PartitionRole.REJOINING;
         },
         CoreDeployment.TIMEOUT);
     sites.cutSites("a");

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Keyspace;
-import io.headwater.partition.EntryCosts;
+import io.headwater.partition.log.EntryCosts;
 import io.headwater.record.Key;
 import io.headwater.runtime.LargeAllocations;
 import io.headwater.storage.Table;

@@ -8,7 +8,7 @@ import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
-import io.headwater.partition.PublishedView;
+import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;

@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.WriteSet;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.read.RestartReadGate;
+import io.headwater.partition.scheduling.LeaderPermits;
+import io.headwater.partition.scheduling.ReplicaContext;
+import io.headwater.partition.write.WriteObserver;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftConfig;
 import io.headwater.raft.RaftHost;
@@ -58,7 +64,7 @@ public final class PartitionHarness {
     public final Replica replica;
 
     /** Null unless the replica leads. */
-    public Leader leader;
+    public PartitionLeader leader;
 
     private Node(int nodeId, List<Integer> nodeIds) {
       process = new SimulatedProcess(simulator, "node" + nodeId);
@@ -142,11 +148,17 @@ public final class PartitionHarness {
     }
 
     private final class SourceListener implements LeaderListener {
-      SourceListener(Leader newLeader) {
+      SourceListener(PartitionLeader newLeader) {
         leader = newLeader;
-        if (leader.getState().role() != Role.SOURCE) {
-          leader.setState(leader.getState().withRole(Role.SOURCE, new Version(1, 0)));
-          leader.commitEntry(() -> {});
+        if (leader.getPendingState().getState().role() != PartitionRole.SOURCE) {
+          leader
+              .getEntryBuilder()
+              .setState(
+                  leader
+                      .getPendingState()
+                      .getState()
+                      .withRole(PartitionRole.SOURCE, new Version(1, 0)));
+          leader.getEntryBuilder().commitEntry(() -> {});
         }
       }
 
@@ -179,7 +191,7 @@ public final class PartitionHarness {
             nodes.stream()
                 .allMatch(
                     node ->
-                        node.replica.getAppliedState().role() == Role.SOURCE
+                        node.replica.getAppliedState().role() == PartitionRole.SOURCE
                             && node.replica.getRaftGroup().getStatus().current()));
   }
 

@@ -1,9 +1,9 @@
 package io.headwater.replication.backup;
 
-import io.headwater.partition.PartitionState;
 import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaExport;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
@@ -39,7 +39,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
     // A restore drops the tables of changes, so no visible change may be waiting in one.
     if (state.coverage.hasGap()
         || !state.hasData()
-        || partition.role() == Role.REJOINING
+        || partition.role() == PartitionRole.REJOINING
         || partition.getUnpublishedGroups() != SlotGroups.NONE) {
       export.exporter().close();
       throw new RequestRefusedException(
@@ -58,7 +58,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             Version.max(state.getInheritedHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
-            partition.role() == Role.SOURCE
+            partition.role() == PartitionRole.SOURCE
                 ? startMillis
                 : Watermark.subtractClockStep(
                     state.sink.sourceTime.wallMillis(), state.sink.sourceClockLeadMillis),

@@ -3,8 +3,8 @@ package io.headwater.replication.backup;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.hashtree.TreeSummary;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
@@ -52,7 +52,7 @@ public final class PartitionRestore {
       throw new RequestRefusedException(
           "an unfinished restore of another backup or role has loaded data; repeat that restore, or empty the site's data directories");
     }
-    if (context.leader().getState().position().sequence() != 0) {
+    if (context.getPendingState().getState().position().sequence() != 0) {
       throw new RequestRefusedException(
           "it has held data, and a restore never overwrites any; restore into a new site, and `sink pause` a new sink before it starts");
     }
@@ -72,7 +72,7 @@ public final class PartitionRestore {
       throw new RequestRefusedException(
           "it has not received the files of backup_id=" + install.backupId());
     }
-    context.leader().installRestoredCopy(install.backupId());
+    context.getEntryBuilder().installRestoredCopy(install.backupId());
   }
 
   /** Returns whether {@code part} completed a chunk, whose keys the caller must then commit. */
@@ -99,8 +99,8 @@ public final class PartitionRestore {
     } catch (MalformedDataException e) {
       throw new RequestRefusedException(String.valueOf(e.getMessage()));
     }
-    context.leader().prefetchKeys(List.copyOf(states.keySet()));
-    states.forEach((key, keyState) -> context.leader().changeKey(key, keyState, null));
+    context.getPendingState().prefetchKeys(List.copyOf(states.keySet()));
+    states.forEach((key, keyState) -> context.getEntryBuilder().changeKey(key, keyState, null));
     return true;
   }
 
@@ -149,7 +149,10 @@ public final class PartitionRestore {
   }
 
   private void setPosition(Version position) {
-    PartitionState partition = context.leader().getState().withRole(Role.REJOINING, position);
-    context.leader().setState(partition.withRetention(partition.queueStart(), Version.ZERO));
+    PartitionState partition =
+        context.getPendingState().getState().withRole(PartitionRole.REJOINING, position);
+    context
+        .getEntryBuilder()
+        .setState(partition.withRetention(partition.queueStart(), Version.ZERO));
   }
 }

@@ -1,7 +1,7 @@
 package io.headwater.replication.fullsync;
 
 import io.headwater.hashtree.TreeSummary;
-import io.headwater.partition.RetainedSnapshot;
+import io.headwater.partition.changelog.RetainedSnapshot;
 import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;

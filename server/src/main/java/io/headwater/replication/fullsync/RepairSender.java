@@ -4,7 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
-import io.headwater.partition.RetainedSnapshot;
+import io.headwater.partition.changelog.RetainedSnapshot;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;

@@ -1,6 +1,6 @@
 package io.headwater.replication.lostwrites;
 
-import io.headwater.partition.DivergenceHook;
+import io.headwater.partition.log.DivergenceHook;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;

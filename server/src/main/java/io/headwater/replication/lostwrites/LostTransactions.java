@@ -2,9 +2,9 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.Change;
-import io.headwater.partition.ChangeQueue;
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.log.Change;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
 import io.headwater.record.Version;
@@ -76,7 +76,7 @@ final class LostTransactions {
       writer.writeVarint(sequence).writeVarint(transactions.findRoot(sequence));
     }
     byte[] value = writer.toByteArray();
-    context.leader().changeRow(Table.LOST_TRANSACTIONS, ROW_KEY, value);
+    context.getEntryBuilder().changeRow(Table.LOST_TRANSACTIONS, ROW_KEY, value);
     return decodeGroups(value);
   }
 
@@ -88,7 +88,7 @@ final class LostTransactions {
   }
 
   static void deleteGroups(LeaderContext context) {
-    context.leader().changeRow(Table.LOST_TRANSACTIONS, ROW_KEY, null);
+    context.getEntryBuilder().changeRow(Table.LOST_TRANSACTIONS, ROW_KEY, null);
   }
 
   private static Long2LongMap decodeGroups(byte[] value) {

@@ -1,6 +1,6 @@
 package io.headwater.replication.lostwrites;
 
-import io.headwater.partition.Quarantine;
+import io.headwater.partition.repair.Quarantine;
 import io.headwater.record.Key;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
@@ -111,7 +111,7 @@ public final class LostWriteDiscard {
     List<Groups> selected =
         incidents.findIncidents(selection.epoch()).stream().map(Groups::selectAll).toList();
     context
-        .leader()
+        .getEntryBuilder()
         .commitEntry(
             () ->
                 UnresolvedWriteTable.readGroups(
@@ -126,9 +126,9 @@ public final class LostWriteDiscard {
     Groups groups = remaining.poll();
     if (groups == null
         || isWholeListSelected()
-        || context.leader().getState().getQuarantinedKeyCount() == 0) {
+        || context.getPendingState().getState().getQuarantinedKeyCount() == 0) {
       context
-          .leader()
+          .getScheduler()
           .readInBackground(
               0,
               view -> selected.stream().map(counted -> new RowCounter(view, counted)).toList(),
@@ -136,7 +136,7 @@ public final class LostWriteDiscard {
       return;
     }
     context
-        .leader()
+        .getScheduler()
         .readInBackground(
             0,
             view -> {
@@ -152,7 +152,7 @@ public final class LostWriteDiscard {
               if (page.lastRowKey != null) {
                 remaining.addFirst(groups.withRange(groups.range().skipThrough(page.lastRowKey)));
               }
-              context.leader().commitEntry(() -> releaseKeys(selected, remaining));
+              context.getEntryBuilder().commitEntry(() -> releaseKeys(selected, remaining));
             });
   }
 
@@ -183,7 +183,7 @@ public final class LostWriteDiscard {
       Groups groups = counter.groups;
       groups.range().deleteRows(context.leader(), Table.UNRESOLVED_WRITES);
       counter.sentRowKeys.forEach(
-          rowKey -> context.leader().changeRow(Table.SENT_GROUPS, rowKey, null));
+          rowKey -> context.getEntryBuilder().changeRow(Table.SENT_GROUPS, rowKey, null));
       incidents.subtractWrites(
           commandId, groups.kind(), groups.epoch(), counter.rowCount, counter.sentRowCount);
     }

@@ -1,6 +1,6 @@
 package io.headwater.replication.lostwrites;
 
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.state.ExportProgress;
@@ -28,7 +28,7 @@ public final class LostWriteExporter {
     ReplicationState state = context.state();
     Incidents incidents = state.incidents;
     ExportProgress earlier = incidents.export;
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     if (!state.hasDivergence()) {
       if (earlier == null && state.takeover.isOwnEpoch(partition.position().epoch())) {
         incidents.currentEpoch = Epochs.NONE;

@@ -35,9 +35,9 @@ public final class LostWriteMigration {
             new byte[0],
             (rowKey, value) -> {
               migrateRow(context, Version.decodeSortable(rowKey), new ByteReader(value));
-              context.leader().changeRow(Table.LOST_WRITES, rowKey, null);
+              context.getEntryBuilder().changeRow(Table.LOST_WRITES, rowKey, null);
               moved[0] = true;
-              return context.leader().getEntryBytes() < MAX_ENTRY_BYTES;
+              return context.getEntryBuilder().getEntryBytes() < MAX_ENTRY_BYTES;
             });
     return moved[0];
   }

@@ -101,7 +101,7 @@ public final class LostWriteReceiver {
               .formatted(statements.size(), writeCount));
     }
     statements.forEach(Statements::getWholeRecord);
-    context.leader().prefetchKeys(Statements.getKeys(statements));
+    context.getPendingState().prefetchKeys(Statements.getKeys(statements));
     int start = 0;
     for (int index = 0; index < groups.size(); index++) {
       RestoreGroup group = groups.get(index);
@@ -110,8 +110,9 @@ public final class LostWriteReceiver {
       start += group.writeCount();
     }
     var result =
-        new SourceMessage.RestoreReply(true, appliedGroups, context.leader().getState().position());
-    context.leader().commitEntry(() -> reply.accept(result));
+        new SourceMessage.RestoreReply(
+            true, appliedGroups, context.getPendingState().getState().position());
+    context.getEntryBuilder().commitEntry(() -> reply.accept(result));
   }
 
   /** Returns whether {@code group}, which has {@code writes}, has taken effect, now or earlier. */
@@ -124,8 +125,8 @@ public final class LostWriteReceiver {
     byte[] formerRowKey = keyWriter.toByteArray();
     byte[] rowKey =
         keyWriter.writeBytes(Statements.getKey(writes.getLast()).getBytes()).toByteArray();
-    if (context.leader().findRow(Table.APPLIED_GROUPS, rowKey) != null
-        || context.leader().findRow(Table.APPLIED_GROUPS, formerRowKey) != null) {
+    if (context.getPendingState().findRow(Table.APPLIED_GROUPS, rowKey) != null
+        || context.getPendingState().findRow(Table.APPLIED_GROUPS, formerRowKey) != null) {
       return true;
     }
     // One equal key proves nothing: both epochs may have spent the same balance.
@@ -143,23 +144,23 @@ public final class LostWriteReceiver {
       }
       for (Statement write : writes) {
         context
-            .leader()
+            .getEntryBuilder()
             .writeRecord(
                 Statements.getKey(write), Statements.getWholeRecord(write), writes.size() > 1);
       }
     }
-    context.leader().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
+    context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
   }
 
   /** Returns whether the key has the record that the diverged site found when it rejoined. */
   private boolean hasBaseRecord(Statement lostWrite) {
-    KeyMetadata current = context.leader().getKeyMetadata(Statements.getKey(lostWrite));
+    KeyMetadata current = context.getPendingState().getKeyMetadata(Statements.getKey(lostWrite));
     return current != null && current.version().equals(lostWrite.baseVersion());
   }
 
   private boolean hasEqualRecord(Statement lostWrite) {
-    KeyState current = context.leader().getKeyState(Statements.getKey(lostWrite));
+    KeyState current = context.getPendingState().getKeyState(Statements.getKey(lostWrite));
     return Arrays.equals(
         current == null ? null : current.record(), Statements.getWholeRecord(lostWrite));
   }
@@ -180,7 +181,7 @@ public final class LostWriteReceiver {
         || MissedRemovals.mayContainKey(context, key)) {
       return false;
     }
-    KeyMetadata current = context.leader().getKeyMetadata(key);
+    KeyMetadata current = context.getPendingState().getKeyMetadata(key);
     if (current != null && !current.isTombstone()) {
       return hasBaseRecord(lostWrite) && !current.version().isAfter(lostWrite.version());
     }

@@ -2,7 +2,7 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
-import io.headwater.partition.Quarantine;
+import io.headwater.partition.repair.Quarantine;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
@@ -213,7 +213,7 @@ public final class LostWriteRestore {
 
   private void deleteGroup(List<Row> group) {
     for (Row row : group) {
-      context.leader().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null);
+      context.getEntryBuilder().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null);
       if (row.content().quarantined()) {
         Quarantine.releaseKey(context.leader(), row.content().key());
       }

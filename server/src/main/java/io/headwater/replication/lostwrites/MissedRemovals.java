@@ -26,16 +26,16 @@ public final class MissedRemovals {
   public static void recordRemoval(LeaderContext context, Key key) {
 
     if (mayHaveLostWrites(context.state())) {
-      KeyState current = context.leader().getKeyState(key);
+      KeyState current = context.getPendingState().getKeyState(key);
       if (current == null || current.metadata().version().epoch() != context.state().epoch) {
-        context.leader().changeRow(Table.MISSED_REMOVALS, encodeKey(key), new byte[0]);
+        context.getEntryBuilder().changeRow(Table.MISSED_REMOVALS, encodeKey(key), new byte[0]);
       }
     }
   }
 
   /** Reads the evaluated state. */
   public static boolean mayContainKey(LeaderContext context, Key key) {
-    return context.leader().findRow(Table.MISSED_REMOVALS, encodeKey(key)) != null;
+    return context.getPendingState().findRow(Table.MISSED_REMOVALS, encodeKey(key)) != null;
   }
 
   /** Deletes all rows, unless a lost write may have to be checked against them. */

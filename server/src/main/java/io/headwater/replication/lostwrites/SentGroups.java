@@ -24,14 +24,16 @@ final class SentGroups {
   static void addGroup(LeaderContext context, List<Row> group) {
     if (!wasSentToOtherSource(context, group)) {
       byte[] value = new ByteWriter().writeLong(context.state().epoch).toByteArray();
-      context.leader().changeRow(Table.SENT_GROUPS, listRowKeys(group.getLast()).getFirst(), value);
+      context
+          .getEntryBuilder()
+          .changeRow(Table.SENT_GROUPS, listRowKeys(group.getLast()).getFirst(), value);
     }
   }
 
   static void removeGroup(LeaderContext context, List<Row> group) {
     for (byte[] rowKey : listRowKeys(group.getLast())) {
-      if (context.leader().findRow(Table.SENT_GROUPS, rowKey) != null) {
-        context.leader().changeRow(Table.SENT_GROUPS, rowKey, null);
+      if (context.getPendingState().findRow(Table.SENT_GROUPS, rowKey) != null) {
+        context.getEntryBuilder().changeRow(Table.SENT_GROUPS, rowKey, null);
       }
     }
   }
@@ -39,7 +41,7 @@ final class SentGroups {
   /** A raised epoch counts as another source, which only makes an overwrite check more. */
   static boolean wasSentToOtherSource(LeaderContext context, List<Row> group) {
     return listRowKeys(group.getLast()).stream()
-        .map(rowKey -> context.leader().findRow(Table.SENT_GROUPS, rowKey))
+        .map(rowKey -> context.getPendingState().findRow(Table.SENT_GROUPS, rowKey))
         .anyMatch(
             value -> value != null && new ByteReader(value).readLong() != context.state().epoch);
   }

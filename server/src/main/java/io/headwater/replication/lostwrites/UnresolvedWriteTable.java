@@ -130,7 +130,7 @@ public final class UnresolvedWriteTable {
             .writeBytes(content.key.getBytes())
             .toByteArray();
     // A later source can bring a lost write back, and its successor can lose it again.
-    byte[] earlierValue = context.leader().findRow(Table.UNRESOLVED_WRITES, rowKey);
+    byte[] earlierValue = context.getPendingState().findRow(Table.UNRESOLVED_WRITES, rowKey);
     if (earlierValue == null) {
       incident.writeCount++;
     }
@@ -144,7 +144,7 @@ public final class UnresolvedWriteTable {
     value.writeBoolean(content.superseded).writeNullable(content.replacedBy, Version::writeTo);
     value.writeBoolean(quarantined).writeBoolean(content.uncertain);
     value.writeNullable(content.fork, Version::writeTo);
-    context.leader().changeRow(Table.UNRESOLVED_WRITES, rowKey, value.toByteArray());
+    context.getEntryBuilder().changeRow(Table.UNRESOLVED_WRITES, rowKey, value.toByteArray());
   }
 
   /**
@@ -161,7 +161,7 @@ public final class UnresolvedWriteTable {
       continuation.accept(reader.apply(context.getStore(), incidents));
     } else {
       context
-          .leader()
+          .getScheduler()
           .readInBackground(
               0,
               view -> reader.apply(view, selectGroups(view, incidents, selection.keys())),

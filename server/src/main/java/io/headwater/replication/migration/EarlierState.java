@@ -1,8 +1,8 @@
 package io.headwater.replication.migration;
 
 import io.headwater.binary.ByteReader;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
@@ -76,13 +76,13 @@ final class EarlierState {
   PartitionState convertPartition(PartitionState partition) {
     boolean source =
         state.takeover.isOwnEpoch(state.epoch)
-            && (partition.role() == Role.SOURCE || adoptingExclusively);
+            && (partition.role() == PartitionRole.SOURCE || adoptingExclusively);
     if (source && restorePending) {
       return withdrawRestoredEpoch(partition);
     }
     PartitionState converted =
         source && adoptingExclusively
-            ? partition.withRole(Role.SOURCE, partition.position())
+            ? partition.withRole(PartitionRole.SOURCE, partition.position())
             : partition;
     convertGroups(converted);
     return converted;
@@ -117,7 +117,7 @@ final class EarlierState {
     state.sink.sourceTime = new SourceTime(fork.getEpoch(), lossStartMillis, 0);
     state.takeover.ownEpochs.clear();
     state.source.clearSinks();
-    return partition.withRole(Role.REJOINING, fork.version());
+    return partition.withRole(PartitionRole.REJOINING, fork.version());
   }
 
   /**
@@ -132,7 +132,7 @@ final class EarlierState {
               HistoryPosition shown =
                   findPosition(
                       slotGroup,
-                      partition.role() == Role.SINK ? Version.ZERO : lastForeignPosition);
+                      partition.role() == PartitionRole.SINK ? Version.ZERO : lastForeignPosition);
               if (complete.equals(partition.position()) || !state.hasPosition(slotGroup)) {
                 return GroupState.createExact(shown, tombstoneHorizon);
               }

@@ -2,8 +2,8 @@ package io.headwater.replication.migration;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.Leader;
-import io.headwater.partition.Role;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.MissedRemovals;
@@ -40,13 +40,15 @@ public final class PartitionMigration {
   private PartitionMigration() {}
 
   /** Returns the state of a new leader, and converts its evaluated partition state. */
-  public static ReplicationState loadState(Leader leader) {
+  public static ReplicationState loadState(PartitionLeader leader) {
     byte[] bytes = leader.getReplica().getAppliedReplicationState();
     if (!ReplicationStateReader.isEarlierFormat(bytes)) {
       return ReplicationState.decodeState(bytes);
     }
     var earlier = new EarlierState(bytes);
-    leader.setState(earlier.convertPartition(leader.getState()));
+    leader
+        .getEntryBuilder()
+        .setState(earlier.convertPartition(leader.getPendingState().getState()));
     return earlier.getState();
   }
 
@@ -59,7 +61,8 @@ public final class PartitionMigration {
     }
     // No row key of these tables starts with 0xFF.
     OBSOLETE_TABLES.forEach(
-        table -> context.leader().deleteRows(table, new byte[] {0}, new byte[] {(byte) 0xFF}));
+        table ->
+            context.getEntryBuilder().deleteRows(table, new byte[] {0}, new byte[] {(byte) 0xFF}));
     context.state().tableMigration = null;
     context.commitState(onFinished);
   }
@@ -112,7 +115,7 @@ public final class PartitionMigration {
    * with an index entry, an optional second one and the key.
    */
   private static boolean recordUnchangedWrites(LeaderContext context) {
-    return context.leader().getState().role() == Role.SOURCE
+    return context.getPendingState().getState().role() == PartitionRole.SOURCE
         && convertRows(
             context,
             Table.REPLAYABLE_WRITES,
@@ -145,11 +148,11 @@ public final class PartitionMigration {
               converter.accept(rowKey, new ByteReader(value));
               rowKeys.add(rowKey);
               return rowKeys.size() < MAX_ENTRY_ROWS
-                  && context.leader().getEntryBytes() < MAX_ENTRY_BYTES;
+                  && context.getEntryBuilder().getEntryBytes() < MAX_ENTRY_BYTES;
             });
     if (!rowKeys.isEmpty()) {
       context
-          .leader()
+          .getEntryBuilder()
           .deleteRows(
               table, prefix, Arrays.copyOf(rowKeys.getLast(), rowKeys.getLast().length + 1));
     }

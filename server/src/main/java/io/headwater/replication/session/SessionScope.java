@@ -1,6 +1,6 @@
 package io.headwater.replication.session;
 
-import io.headwater.partition.Leader;
+import io.headwater.partition.scheduling.LeaderScheduler;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.PartitionView;
@@ -47,9 +47,9 @@ public final class SessionScope {
     context.commitState(() -> runIfOpen(onApplied));
   }
 
-  /** See {@link Leader#execute}. */
+  /** See {@link LeaderScheduler#execute}. */
   public void executeTask(Runnable task) {
-    context.leader().execute(() -> runIfOpen(task));
+    context.getScheduler().execute(() -> runIfOpen(task));
   }
 
   /** See {@link ReadAdmission#requestAdmission}. */
@@ -65,11 +65,11 @@ public final class SessionScope {
         .requestAdmission(context.leader(), readPriority, () -> runIfOpen(task));
   }
 
-  /** See {@link Leader#readInBackground}. */
+  /** See {@link LeaderScheduler#readInBackground}. */
   public <T> void readInBackground(
       long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
     context
-        .leader()
+        .getScheduler()
         .readInBackground(
             estimatedBytes, work, result -> runIfOpen(() -> continuation.accept(result)));
   }

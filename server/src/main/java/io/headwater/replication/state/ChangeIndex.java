@@ -2,9 +2,9 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.Change;
-import io.headwater.partition.ChangeQueue;
-import io.headwater.partition.QueueCursor;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.log.Change;
+import io.headwater.partition.log.QueueCursor;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
@@ -56,7 +56,7 @@ public final class ChangeIndex {
   public static void restartIndex(LeaderContext context, QueueCursor start) {
     if (context.state().source.changeIndex.byteCount() > 0) {
       context
-          .leader()
+          .getEntryBuilder()
           .deleteRows(Table.CHANGE_INDEX, new byte[] {0}, new byte[] {Key.SLOT_GROUP_COUNT});
     }
     context.state().source.changeIndex = new IndexExtent(start.position(), start, 0, 0);
@@ -127,7 +127,7 @@ public final class ChangeIndex {
   }
 
   private void releaseConfirmedKeys() {
-    QueueCursor queueStart = context.leader().getState().queueStart();
+    QueueCursor queueStart = context.getPendingState().getState().queueStart();
     if (queueStart.position().isAfter(getEnd().position())) {
       // The epoch is new, or the queue is from release 0.1.0.
       restartIndex(context, queueStart);
@@ -174,7 +174,7 @@ public final class ChangeIndex {
     values.forEach(
         (slotGroup, value) ->
             context
-                .leader()
+                .getEntryBuilder()
                 .changeRow(
                     Table.CHANGE_INDEX, encodeRowKey(slotGroup, position), value.toByteArray()));
     context.state().source.changeIndex =

@@ -1,7 +1,7 @@
 package io.headwater.replication.state;
 
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
@@ -45,7 +45,7 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
     if (state.learner) {
       return HistoryPosition.ZERO;
     }
-    return partition.role() == Role.SINK
+    return partition.role() == PartitionRole.SINK
         ? getPosition(slotGroup)
         : state.groups.getValue(slotGroup).shownPosition();
   }
@@ -127,7 +127,7 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
               boolean shownPositionLost =
                   divergence != null
                       && divergence.shownPositionLost()
-                      && partition.role() != Role.SINK;
+                      && partition.role() != PartitionRole.SINK;
               return GroupState.createExact(
                   shownPositionLost
                       ? Objects.requireNonNull(divergence).commonPosition()

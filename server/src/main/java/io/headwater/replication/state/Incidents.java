@@ -2,7 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Epochs;
 import java.util.ArrayList;
 import java.util.List;

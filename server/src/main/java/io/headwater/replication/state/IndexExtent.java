@@ -2,7 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.QueueCursor;
+import io.headwater.partition.log.QueueCursor;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.headwater.replication.state;
 
-import io.headwater.partition.EntryBuilder;
-import io.headwater.partition.Leader;
-import io.headwater.partition.LeaderScheduler;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.PendingState;
-import io.headwater.partition.ReplicaView;
+import io.headwater.partition.leader.EntryBuilder;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
+import io.headwater.partition.leader.ReplicaView;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.scheduling.LeaderScheduler;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -15,16 +15,17 @@ import io.headwater.storage.PartitionStore;
 import java.time.Duration;
 
 /** What the replication classes of one partition share during one Raft term. */
-public record LeaderContext(Leader leader, ReplicationState state, ReplicationContext site) {
+public record LeaderContext(
+    PartitionLeader leader, ReplicationState state, ReplicationContext site) {
   /** Commits the leader's entry together with {@link #state}. */
   public void commitState(Runnable onApplied) {
     addStateToEntry();
-    leader.commitEntry(onApplied);
+    leader.getEntryBuilder().commitEntry(onApplied);
   }
 
   /** Makes the current {@link #state} part of the leader's entry, which the caller commits. */
   public void addStateToEntry() {
-    leader.setReplicationState(state.encodeState());
+    leader.getEntryBuilder().setReplicationState(state.encodeState());
   }
 
   public PendingState getPendingState() {
@@ -73,7 +74,7 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
 
   /** Returns the evaluated positions. */
   public GroupPositions getPositions() {
-    return new GroupPositions(state, leader.getState());
+    return new GroupPositions(state, leader.getPendingState().getState());
   }
 
   /** Returns the time of this source partition. */
@@ -108,12 +109,14 @@ public record LeaderContext(Leader leader, ReplicationState state, ReplicationCo
 
   /** Returns the position through which this site may lack the tombstone of a deleted key. */
   public Version getTombstoneHorizon() {
-    return Version.max(state.getInheritedHorizon(), leader.getState().purgedThrough());
+    return Version.max(
+        state.getInheritedHorizon(), leader.getPendingState().getState().purgedThrough());
   }
 
   /** Like {@link #getTombstoneHorizon()}, for the keys of {@code slotGroup}. */
   public Version getTombstoneHorizon(int slotGroup) {
     return Version.max(
-        state.groups.getValue(slotGroup).tombstoneHorizon(), leader.getState().purgedThrough());
+        state.groups.getValue(slotGroup).tombstoneHorizon(),
+        leader.getPendingState().getState().purgedThrough());
   }
 }

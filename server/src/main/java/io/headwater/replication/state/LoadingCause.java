@@ -1,7 +1,7 @@
 package io.headwater.replication.state;
 
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,9 @@ public enum LoadingCause {
       return FORMER_DISKS;
     }
     if (durable.hasData()) {
-      return applied.role() != Role.REJOINING ? null : localEpoch ? AWAITING_FORK : REJOINING;
+      return applied.role() != PartitionRole.REJOINING
+          ? null
+          : localEpoch ? AWAITING_FORK : REJOINING;
     }
     if (durable.source.isBehindSink()) {
       return BEHIND_SINK;

@@ -1,6 +1,6 @@
 package io.headwater.replication.state;
 
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -17,7 +17,7 @@ public final class ReadAdmission {
   /** The number of earlier requests that one of the highest priority passes. */
   private static final int MAX_PASSED_REQUESTS = 64;
 
-  private record Request(double rank, Leader leader, Runnable task) {}
+  private record Request(double rank, PartitionLeader leader, Runnable task) {}
 
   private final Queue<Request> waitingRequests =
       new PriorityQueue<>(Comparator.comparingDouble(Request::rank));
@@ -29,7 +29,8 @@ public final class ReadAdmission {
    *
    * @param priority from 0 to 1: the share of the partition that awaits repair
    */
-  public synchronized void requestAdmission(Leader leader, double priority, Runnable task) {
+  public synchronized void requestAdmission(
+      PartitionLeader leader, double priority, Runnable task) {
     waitingRequests.add(
         new Request((double) requestCount++ - priority * MAX_PASSED_REQUESTS, leader, task));
     admitRequest();
@@ -49,7 +50,7 @@ public final class ReadAdmission {
   }
 
   private void runRequest(Request request) {
-    request.leader.runTask(request.task);
+    request.leader.getScheduler().runTask(request.task);
     // Background tasks start in order, so this one marks the start of the read, if there is one.
     request
         .leader

@@ -1,6 +1,6 @@
 package io.headwater.replication.state;
 
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public record RowRange(byte[] firstKey, byte[] endKey) {
     return values.isEmpty() ? null : values.getFirst();
   }
 
-  public void deleteRows(Leader leader, Table table) {
-    leader.deleteRows(table, firstKey, endKey);
+  public void deleteRows(PartitionLeader leader, Table table) {
+    leader.getEntryBuilder().deleteRows(table, firstKey, endKey);
   }
 }

@@ -1,9 +1,9 @@
 package io.headwater.replication.stream;
 
 import io.headwater.config.CatchUp;
-import io.headwater.partition.Change;
-import io.headwater.partition.ChangeQueue;
-import io.headwater.partition.RetainedSnapshot;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.changelog.RetainedSnapshot;
+import io.headwater.partition.log.Change;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.state.LeaderContext;

@@ -29,7 +29,10 @@ public record CopiedGroups(
 
   @Override
   public Version getCommonPosition(int group) {
-    return context.state().coverage.getGroupPosition(group, context.leader().getState().position());
+    return context
+        .state()
+        .coverage
+        .getGroupPosition(group, context.getPendingState().getState().position());
   }
 
   @Override

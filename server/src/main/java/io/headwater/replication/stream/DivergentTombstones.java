@@ -1,6 +1,6 @@
 package io.headwater.replication.stream;
 
-import io.headwater.partition.EntryCosts;
+import io.headwater.partition.log.EntryCosts;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -96,7 +96,7 @@ public final class DivergentTombstones {
             onFinished.run();
             return;
           }
-          context.leader().prefetchKeys(List.copyOf(page.keySet()));
+          context.getPendingState().prefetchKeys(List.copyOf(page.keySet()));
           page.forEach(this::writePlaceholder);
           Version lastVersion = page.lastEntry().getValue().version();
           byte[] lastKey = page.lastEntry().getKey().getBytes();
@@ -127,7 +127,8 @@ public final class DivergentTombstones {
   }
 
   private void writePlaceholder(Key key, KeyMetadata tombstone) {
-    if (isDivergent(key, tombstone) && tombstone.equals(context.leader().getKeyMetadata(key))) {
+    if (isDivergent(key, tombstone)
+        && tombstone.equals(context.getPendingState().getKeyMetadata(key))) {
       var _ =
           new GroupRepairs(context)
               .changeKey(

@@ -1,6 +1,6 @@
 package io.headwater.replication.stream;
 
-import io.headwater.partition.Change;
+import io.headwater.partition.log.Change;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;

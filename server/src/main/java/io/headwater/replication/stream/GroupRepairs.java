@@ -1,6 +1,6 @@
 package io.headwater.replication.stream;
 
-import io.headwater.partition.UndoLog;
+import io.headwater.partition.repair.UndoLog;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.SlotGroups;
@@ -22,12 +22,14 @@ public record GroupRepairs(LeaderContext context) {
    * fork or client write may begin.
    */
   public boolean isSettled() {
-    return context.leader().getState().isSettled() && context.getAppliedState().isSettled();
+    return context.getPendingState().getState().isSettled()
+        && context.getAppliedState().isSettled();
   }
 
   /** Returns whether entries remain that roll back a discarded repair. */
   public boolean isRollingBack() {
-    return context.leader().getState().isRollingBack() || context.getAppliedState().isRollingBack();
+    return context.getPendingState().getState().isRollingBack()
+        || context.getAppliedState().isRollingBack();
   }
 
   /** Abandons every unpublished repair. */
@@ -80,7 +82,7 @@ public record GroupRepairs(LeaderContext context) {
    * position has none, and is filled in place. One that deletes have emptied does have a position.
    */
   boolean keepsPublishedState(Key key) {
-    return SlotGroups.containsKey(context.leader().getState().getUnpublishedGroups(), key)
+    return SlotGroups.containsKey(context.getPendingState().getState().getUnpublishedGroups(), key)
         || context.state().hasPosition(key.getSlotGroup());
   }
 
@@ -90,7 +92,7 @@ public record GroupRepairs(LeaderContext context) {
     if (keepsPublishedState(key)) {
       return UndoLog.changeKey(context.leader(), key, next, delta, new DivergedKeys(context));
     }
-    context.leader().changeKey(key, next, delta);
+    context.getEntryBuilder().changeKey(key, next, delta);
     return 0;
   }
 }

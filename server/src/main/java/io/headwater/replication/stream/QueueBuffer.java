@@ -1,8 +1,8 @@
 package io.headwater.replication.stream;
 
 import io.headwater.link.SiteLink;
-import io.headwater.partition.ChangeQueue;
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import io.headwater.replication.session.SendWindow;
 import io.headwater.replication.session.SessionScope;
@@ -202,6 +202,6 @@ public final class QueueBuffer {
     }
     // An entry that drops these rows may be proposed but unapplied, and then no skip follows.
     record.backlogDropped &=
-        context.leader().getState().queueStart().position().isAfter(readPosition);
+        context.getPendingState().getState().queueStart().position().isAfter(readPosition);
   }
 }

@@ -2,8 +2,8 @@ package io.headwater.replication.stream;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
-import io.headwater.partition.Change;
-import io.headwater.partition.Leader;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.Change;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -46,7 +46,7 @@ public final class StatementApplier {
   private final LeaderContext context;
   private final RepairTarget target;
   private final GroupRepairs repairs;
-  private final Leader leader;
+  private final PartitionLeader leader;
   private final KeyReferences references;
 
   /**
@@ -86,8 +86,9 @@ public final class StatementApplier {
         replacedKeys.add(keys.get(index));
       }
     }
-    leader.prefetchKeys(new KeyReads(List.of(), replacedKeys));
-    long byteCount = replacedKeys.stream().mapToLong(leader::getRecordBytes).sum();
+    leader.getPendingState().prefetchKeys(new KeyReads(List.of(), replacedKeys));
+    long byteCount =
+        replacedKeys.stream().mapToLong(leader.getPendingState()::getRecordBytes).sum();
     return Math.min(byteCount, MAX_KEPT_BYTES + Records.MAX_RECORD_BYTES) * (exporting ? 2 : 1);
   }
 
@@ -96,7 +97,7 @@ public final class StatementApplier {
    * of.
    */
   boolean applyStream(SourceMessage.Stream stream, List<Statement> statements) {
-    Version start = leader.getState().position();
+    Version start = leader.getPendingState().getState().position();
     Version end = new Version(start.epoch(), start.sequence() + stream.changeCount());
     List<Key> keys = new ArrayList<>(statements.size());
     Version previous = start;
@@ -123,7 +124,7 @@ public final class StatementApplier {
     } else {
       openGap(start);
     }
-    leader.setState(leader.getState().withPosition(end));
+    leader.getEntryBuilder().setState(leader.getPendingState().getState().withPosition(end));
     return complete;
   }
 
@@ -167,11 +168,16 @@ public final class StatementApplier {
     for (int index = 0; index < keys.size(); index++) {
       reads.addKey(keys.get(index), isDelta(statements.get(index)));
     }
-    leader.prefetchKeys(reads);
-    leader.prefetchKeys(
-        reads.metadataKeys().stream()
-            .filter(key -> keepsPublishedState(key) && leader.getRecordBytes(key) > 0)
-            .toList());
+    leader.getPendingState().prefetchKeys(reads);
+    leader
+        .getPendingState()
+        .prefetchKeys(
+            reads.metadataKeys().stream()
+                .filter(
+                    key ->
+                        keepsPublishedState(key)
+                            && leader.getPendingState().getRecordBytes(key) > 0)
+                .toList());
   }
 
   /**
@@ -218,14 +224,15 @@ public final class StatementApplier {
       @Nullable Version baseVersion,
       Version position) {
     KeyState pending = earlier != null ? earlier.state : null;
-    KeyMetadata held = pending != null ? pending.metadata() : leader.getKeyMetadata(key);
+    KeyMetadata held =
+        pending != null ? pending.metadata() : leader.getPendingState().getKeyMetadata(key);
     if (isNewer(key, held, position)) {
       return null;
     }
     boolean hasBase = isBase(held, baseVersion);
     byte[] record;
     if (statement.kind() == Statement.Kind.DELTA) {
-      KeyState base = pending != null ? pending : leader.getKeyState(key);
+      KeyState base = pending != null ? pending : leader.getPendingState().getKeyState(key);
       record =
           base == null || base.record() == null || (baseVersion != null && !hasBase)
               ? null
@@ -275,7 +282,7 @@ public final class StatementApplier {
     if (hasGap(result.key)) {
       return repairs.changeKey(result.key, result.state, delta);
     }
-    leader.changeKey(result.key, result.state, delta);
+    leader.getEntryBuilder().changeKey(result.key, result.state, delta);
     return 0;
   }
 

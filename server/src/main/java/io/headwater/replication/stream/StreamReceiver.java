@@ -2,7 +2,7 @@ package io.headwater.replication.stream;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
-import io.headwater.partition.PartitionState;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.History;
@@ -61,7 +61,7 @@ public final class StreamReceiver {
    * {@code endOffset}. Call it once that state is applied.
    */
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
-    Version position = context.leader().getState().position();
+    Version position = context.getPendingState().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
     boolean learner = state.learner;
     var lostWrites =
@@ -70,7 +70,7 @@ public final class StreamReceiver {
             state.incidents.needsTombstones(),
             state.incidents.countWrites(UnresolvedWrite.Kind.LOST),
             state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT),
-            context.leader().getState().getQuarantinedKeyCount());
+            context.getPendingState().getState().getQuarantinedKeyCount());
     return () ->
         new SinkMessage.Ack(
             endOffset,
@@ -95,7 +95,7 @@ public final class StreamReceiver {
   }
 
   public void evaluateSkip(Version position) {
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     boolean skipsChanges = !position.equals(state.history.findContinuation(partition.position()));
     if ((skipsChanges && position.epoch() != state.epoch)
         || partition.position().isAfter(position)) {
@@ -105,12 +105,12 @@ public final class StreamReceiver {
     if (skipsChanges) {
       state.coverage.openGap(LeafRange.ALL, partition.position());
     }
-    context.leader().setState(partition.withPosition(position));
+    context.getEntryBuilder().setState(partition.withPosition(position));
     batches.requireEntry();
   }
 
   private void evaluateMark(SourceMessage.Mark mark) {
-    Version position = context.leader().getState().position();
+    Version position = context.getPendingState().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
     Watermark time =
         Watermark.convertNanoTime(

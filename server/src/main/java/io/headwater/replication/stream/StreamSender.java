@@ -3,8 +3,8 @@ package io.headwater.replication.stream;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
-import io.headwater.partition.Change;
-import io.headwater.partition.ChangeQueue;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.log.Change;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.KeyReferences;
@@ -219,7 +219,8 @@ public final class StreamSender implements RepairStream {
     sentPosition = position;
     buffer.skipRows(position);
     record.streamPosition = position;
-    record.backlogDropped = context.leader().getState().queueStart().position().isAfter(position);
+    record.backlogDropped =
+        context.getPendingState().getState().queueStart().position().isAfter(position);
   }
 
   private void sendChanges(Version limit) {

@@ -1,7 +1,7 @@
 package io.headwater.replication.stream;
 
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.session.InboundBatches;
@@ -15,7 +15,7 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
     implements RepairTarget {
   @Override
   public Version getPosition() {
-    return context.leader().getState().position();
+    return context.getPendingState().getState().position();
   }
 
   @Override
@@ -44,8 +44,10 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
     new GroupRepairs(context).publishGroups(range.getSlotGroups());
     context.getPositions().closeGap(range);
     if (!state.coverage.hasGap()) {
-      PartitionState partition = context.leader().getState();
-      context.leader().setState(partition.withRole(Role.SINK, partition.position()));
+      PartitionState partition = context.getPendingState().getState();
+      context
+          .getEntryBuilder()
+          .setState(partition.withRole(PartitionRole.SINK, partition.position()));
       finishRejoining();
     }
   }

@@ -1,8 +1,8 @@
 package io.headwater.replication.takeover;
 
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.QueueCursor;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.QueueCursor;
 import io.headwater.record.Epochs;
 import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
@@ -43,7 +43,7 @@ public final class EpochTransitions {
     ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     state.compensateClockStep(context.getClock());
     closeUnforkedPeriods(context, directive);
-    if (context.leader().getState().role() == Role.SOURCE) {
+    if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       fenceSource(context, directive);
     } else if (listLaterEpochs(state, directive).anyMatch(known -> isForced(state, known))
         || leavesForcedEpoch(state, directive)) {
@@ -60,13 +60,13 @@ public final class EpochTransitions {
     return directive.sourceSite().equals(context.getConfig().siteName())
         && directive.sourceSinceEpoch() != Epochs.NONE
         && context.state().epoch >= directive.sourceSinceEpoch()
-        && context.leader().getState().role() == Role.SOURCE;
+        && context.getPendingState().getState().role() == PartitionRole.SOURCE;
   }
 
   /** Continues a source in the epoch of {@code directive}, with its position and its queue. */
   public static void raiseEpoch(LeaderContext context, SiteDirective directive) {
     ReplicationState state = context.state();
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     SourceTime time = context.readSourceTime();
     var branch =
         new History.Branch(
@@ -176,13 +176,16 @@ public final class EpochTransitions {
     Version queueStart =
         branch.forks().isUniform() && !fork.equals(Version.ZERO) ? fork : branch.getStart();
     enterBranch(
-        context, branch, new QueueCursor(queueStart, context.leader().getState().queueEndOffset()));
+        context,
+        branch,
+        new QueueCursor(queueStart, context.getPendingState().getState().queueEndOffset()));
   }
 
   private static void enterBranch(
       LeaderContext context, History.Branch branch, QueueCursor queueStart) {
-    PartitionState source = context.leader().getState().withRole(Role.SOURCE, branch.getStart());
-    context.leader().setState(source.withRetention(queueStart, Version.ZERO));
+    PartitionState source =
+        context.getPendingState().getState().withRole(PartitionRole.SOURCE, branch.getStart());
+    context.getEntryBuilder().setState(source.withRetention(queueStart, Version.ZERO));
     // The index does not span epochs.
     ChangeIndex.restartIndex(context, source.getQueueEnd());
   }
@@ -193,7 +196,7 @@ public final class EpochTransitions {
    */
   private static void fenceSource(LeaderContext context, SiteDirective directive) {
     ReplicationState state = context.state();
-    PartitionState partition = context.leader().getState();
+    PartitionState partition = context.getPendingState().getState();
     SinkRecord candidate = state.source.sinks.get(directive.sourceSite());
     boolean drained =
         candidate != null
@@ -231,16 +234,16 @@ public final class EpochTransitions {
     MissedRemovals.releaseRows(context);
     // It keeps its queue, which delimits the transactions among its lost writes.
     context
-        .leader()
+        .getEntryBuilder()
         .setState(
             drained
-                ? partition.withRole(Role.SINK, partition.position())
+                ? partition.withRole(PartitionRole.SINK, partition.position())
                 : partition.beginRejoining());
   }
 
   private static void closeOwnPeriod(LeaderContext context) {
     ReplicationState state = context.state();
-    Version position = context.leader().getState().position();
+    Version position = context.getPendingState().getState().position();
     History.Branch first = Objects.requireNonNull(state.history.findFirstBranch(position.epoch()));
     long lastSequence =
         position.isAfter(first.getStart()) ? position.sequence() : SourcePeriod.NO_WRITES;

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SlotGroupMap;
@@ -61,7 +61,7 @@ public record PartitionAnswer(
   public static PartitionAnswer describePartition(LeaderContext context, ReplicationState durable) {
     PartitionState applied = context.getAppliedState();
     var positions = new GroupPositions(durable, applied);
-    boolean source = applied.role() == Role.SOURCE;
+    boolean source = applied.role() == PartitionRole.SOURCE;
     return new PartitionAnswer(
         durable.epoch,
         !durable.hasData() || context.getReplica().isWithheld(),

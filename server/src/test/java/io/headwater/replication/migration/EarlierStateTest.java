@@ -2,9 +2,9 @@ package io.headwater.replication.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.partition.AppliedHeader;
-import io.headwater.partition.PartitionState;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.AppliedHeader;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.ClockOffset;
@@ -29,7 +29,8 @@ class EarlierStateTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void sourceKeepsItsSinksAndItsOpenLossWindow(String release) throws IOException {
-    GroupPositions positions = migrateState(release + ".source", Role.SOURCE, new Version(2, 130));
+    GroupPositions positions =
+        migrateState(release + ".source", PartitionRole.SOURCE, new Version(2, 130));
 
     ReplicationState state = positions.state();
     assertThat(state.hasData()).isTrue();
@@ -46,7 +47,8 @@ class EarlierStateTest {
 
   @Test
   void readsTheFieldsAfterTheEvidenceOfFormat3() throws IOException {
-    ReplicationState state = migrateState("0.3.0.source", Role.SOURCE, new Version(2, 130)).state();
+    ReplicationState state =
+        migrateState("0.3.0.source", PartitionRole.SOURCE, new Version(2, 130)).state();
 
     assertThat(state.takeover.flushEpoch).isEqualTo(2);
     assertThat(state.source.activeMillis).isEqualTo(7000);
@@ -60,9 +62,9 @@ class EarlierStateTest {
   @ValueSource(strings = {"0.2.0", "0.3.0"})
   void sourceInAnExclusiveAdoptionServesAgain(String release) throws IOException {
     GroupPositions positions =
-        migrateState(release + ".source", Role.REJOINING, new Version(2, 130));
+        migrateState(release + ".source", PartitionRole.REJOINING, new Version(2, 130));
 
-    assertThat(positions.partition().role()).isEqualTo(Role.SOURCE);
+    assertThat(positions.partition().role()).isEqualTo(PartitionRole.SOURCE);
     assertThat(positions.state().tableMigration).isEqualTo(new TableMigration("c", 77));
     assertThat(positions.state().getInheritedHorizon()).isEqualTo(new Version(1, 40));
   }
@@ -70,7 +72,7 @@ class EarlierStateTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void groupWithAGapIsInexactAndHasShownTheStreamPosition(String release) throws IOException {
-    GroupPositions positions = migrateState(release + ".sinkWithGap", Role.SINK, FORK);
+    GroupPositions positions = migrateState(release + ".sinkWithGap", PartitionRole.SINK, FORK);
 
     assertThat(positions.state().hasData()).isTrue();
     assertThat(positions.state().groups.getValue(0).inexact()).isTrue();
@@ -85,7 +87,7 @@ class EarlierStateTest {
   @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void rejoiningSourceStillListsItsLostWritesButNoRepairedKey(String release) throws IOException {
     GroupPositions positions =
-        migrateState(release + ".rejoiningSource", Role.REJOINING, new Version(2, 130));
+        migrateState(release + ".rejoiningSource", PartitionRole.REJOINING, new Version(2, 130));
     ReplicationState state = positions.state();
 
     positions.followLineages(state.history, _ -> state.history.getHead());
@@ -100,17 +102,17 @@ class EarlierStateTest {
   void restoredSourceThatAwaitedItsSinksIsALearnerAtItsBackup(
       String release, long sequence, boolean inexact) throws IOException {
     GroupPositions positions =
-        migrateState(release + ".restoredSource", Role.SOURCE, new Version(2, sequence));
+        migrateState(release + ".restoredSource", PartitionRole.SOURCE, new Version(2, sequence));
 
     assertThat(positions.state().learner).isTrue();
     assertThat(positions.state().history.getLastEpoch()).isEqualTo(1);
-    assertThat(positions.partition().role()).isEqualTo(Role.REJOINING);
+    assertThat(positions.partition().role()).isEqualTo(PartitionRole.REJOINING);
     assertThat(positions.getExactPosition(5).version()).isEqualTo(FORK);
     assertThat(positions.state().groups.getValue(5).inexact()).isEqualTo(inexact);
   }
 
   /** Returns the state as the second leader after the upgrade reads it. */
-  private static GroupPositions migrateState(String name, Role role, Version position)
+  private static GroupPositions migrateState(String name, PartitionRole role, Version position)
       throws IOException {
     var encodings = new Properties();
     try (InputStream input =

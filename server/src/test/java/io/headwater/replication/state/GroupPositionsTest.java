@@ -2,8 +2,8 @@ package io.headwater.replication.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.partition.AppliedHeader;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.AppliedHeader;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
@@ -108,6 +108,6 @@ class GroupPositionsTest {
         state,
         AppliedHeader.EMPTY
             .state()
-            .withRole(Role.SINK, model.getLastSnapshot().position().version()));
+            .withRole(PartitionRole.SINK, model.getLastSnapshot().position().version()));
   }
 }

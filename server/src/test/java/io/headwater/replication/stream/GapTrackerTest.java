@@ -2,7 +2,7 @@ package io.headwater.replication.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.partition.Change;
+import io.headwater.partition.log.Change;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;

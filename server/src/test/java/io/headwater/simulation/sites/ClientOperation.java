@@ -3,7 +3,8 @@ package io.headwater.simulation.sites;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
-import io.headwater.partition.UnappliedReads;
+import io.headwater.partition.read.UnappliedReads;
+import io.headwater.partition.write.UnappliedWrites;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.time.Duration;
@@ -154,7 +155,7 @@ final class ClientOperation implements Operation {
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
     readUnappliedEntry = UnappliedReads.readsUnappliedEntry(keyspace);
-    entryIndex = UnappliedReads.trackEntryIndex(keyspace);
+    entryIndex = UnappliedWrites.trackEntryIndex(keyspace);
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));

@@ -1,7 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.keyspace.Failure;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -149,7 +149,7 @@ final class Clients {
   private void submitRandomWrite() {
     int partition = random.nextInt(deployment.parameters.partitionCount());
     for (Site site : deployment.sites) {
-      if (history.getLog(site, partition).role == Role.SOURCE || random.nextInt(32) == 0) {
+      if (history.getLog(site, partition).role == PartitionRole.SOURCE || random.nextInt(32) == 0) {
         availability.checkAttempt(history.getLog(site, partition));
         SiteNode node =
             random.nextInt(16) == 0

@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
@@ -201,7 +201,7 @@ final class CommitHistory {
       partitionLog.resetRequested = false;
       log.countEvent(partitionLog.hasData ? "rejoins" : "first fullsyncs");
     }
-    if (state.getRole() == Role.SOURCE && previous.getRole() != Role.SOURCE) {
+    if (state.getRole() == PartitionRole.SOURCE && previous.getRole() != PartitionRole.SOURCE) {
       partitionLog.sourcePeriod += partitionLog.hasFollowedSource ? 1 : 0;
       partitionLog.hasFollowedSource = false;
     }

@@ -107,13 +107,13 @@ final class InjectedBugTest {
 
   @Test
   void catchesATombstonePurgedBeforeItsConfirmation() throws ReflectiveOperationException {
-    ClassDesc state = ClassDesc.of("io.headwater.partition.PartitionState");
+    ClassDesc state = ClassDesc.of("io.headwater.partition.log.PartitionState");
     assertCaught(
         Convergence.class,
         InjectedBugTest.class,
         "deleteBeforeAdoption",
         new MethodReplacingLoader(
-            "partition.PartitionState",
+            "partition.log.PartitionState",
             "confirmedPosition",
             code ->
                 code.aload(0)
@@ -140,7 +140,7 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "readAtIsolatedFollower",
         new MethodReplacingLoader(
-            "partition.ReadBarrier",
+            "partition.scheduling.ReadBarrier",
             "awaitCurrentState",
             code ->
                 code.aload(1)
@@ -156,7 +156,7 @@ final class InjectedBugTest {
         ReplyAtCommitTest.class,
         "readsEachWriteFromItsAcknowledgement",
         new MethodReplacingLoader(
-            "partition.UnappliedChanges", "containsKey", code -> code.iconst_0().ireturn()));
+            "partition.leader.UnappliedChanges", "containsKey", code -> code.iconst_0().ireturn()));
   }
 
   @Test
@@ -209,7 +209,7 @@ final class InjectedBugTest {
         InjectedBugTest.class,
         "writeDuringCut",
         new MethodReplacingLoader(
-            "partition.RetainedSnapshot$Lease", "close", CodeBuilder::return_));
+            "partition.changelog.RetainedSnapshot$Lease", "close", CodeBuilder::return_));
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Version;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
@@ -19,7 +19,7 @@ final class PartitionLog {
   ReplicaState state;
 
   long appliedIndex;
-  Role role;
+  PartitionRole role;
   Version position;
 
   /** Whether the partition has served since its disks were empty. */
@@ -67,7 +67,7 @@ final class PartitionLog {
   }
 
   boolean isSource() {
-    return role == Role.SOURCE;
+    return role == PartitionRole.SOURCE;
   }
 
   boolean isStreaming() {

@@ -26,8 +26,8 @@ public final class ReducedLimits extends TransformingLoader {
   /** No other constant in the class of a limit may have its type and value. */
   private static final List<Limit> LIMITS =
       List.of(
-          new Limit("partition.PublishedView", "PAGE_SIZE", 1),
-          new Limit("partition.RepairFinisher", "MAX_ENTRY_KEYS", 1),
+          new Limit("partition.repair.PublishedView", "PAGE_SIZE", 1),
+          new Limit("partition.repair.RepairFinisher", "MAX_ENTRY_KEYS", 1),
           new Limit("replication.lostwrites.LostWriteDiscard", "MAX_PAGE_ROW_COUNT", 1),
           new Limit("replication.stream.StatementApplier", "PAGE_SIZE", 1),
           new Limit("replication.InboundPipeline", "MAX_ENTRY_BYTES", 64),

@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-
 import org.junit.jupiter.api.Test;
 
 /** Site C is promoted after its removal, and is added again. */

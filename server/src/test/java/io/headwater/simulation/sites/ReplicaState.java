@@ -1,9 +1,9 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.AppliedHeader;
-import io.headwater.partition.PublishedView;
-import io.headwater.partition.Quarantine;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.AppliedHeader;
+import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.repair.PublishedView;
+import io.headwater.partition.repair.Quarantine;
 import io.headwater.record.Epochs;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
@@ -88,7 +88,7 @@ final class ReplicaState {
     return header.index();
   }
 
-  Role getRole() {
+  PartitionRole getRole() {
     return header.state().role();
   }
 
@@ -121,14 +121,14 @@ final class ReplicaState {
   }
 
   boolean isServing() {
-    return getRole() != Role.REJOINING
+    return getRole() != PartitionRole.REJOINING
         && ReplicationStateReader.FORMAT.hasData(header.replicationState());
   }
 
   /** Returns whether a connected sink in this state reports that it is streaming. */
   boolean isStreaming() {
     ReplicationState state = getReplicationState();
-    return getRole() == Role.SINK
+    return getRole() == PartitionRole.SINK
         && !state.learner
         && !state.coverage.hasGap()
         && state.history.getLastEpoch() == state.epoch;

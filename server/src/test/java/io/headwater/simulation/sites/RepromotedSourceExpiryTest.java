@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-
 import io.headwater.replication.protocol.SourceMessage;
 import org.junit.jupiter.api.Test;
 

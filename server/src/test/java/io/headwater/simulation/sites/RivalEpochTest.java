@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Instant;
 import java.util.stream.LongStream;
@@ -264,7 +264,7 @@ final class RivalEpochTest {
   }
 
   private void waitUntilRivalIsDemoted() {
-    sites.waitUntil(() -> sites.getLog(sites.siteB).role != Role.SOURCE);
+    sites.waitUntil(() -> sites.getLog(sites.siteB).role != PartitionRole.SOURCE);
   }
 
   private void assertRivalLoses(Site expectedSource) {

@@ -6,7 +6,7 @@ import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.keyspace.Failure;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Epochs;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.Message;
@@ -299,7 +299,7 @@ final class ScriptedSites {
   /** Returns once {@code target} is the source. */
   void switchSource(Site source, Site target) {
     requireResult(deployment.operator.switchSource(source, target));
-    waitUntil(() -> getLog(target).role == Role.SOURCE);
+    waitUntil(() -> getLog(target).role == PartitionRole.SOURCE);
   }
 
   <T> T runCommand(Site site, Function<SiteOperations, CompletableFuture<T>> command) {
@@ -345,7 +345,7 @@ final class ScriptedSites {
   void restoreSource(Site site, Backups.Backup backup) {
     wipeSite(site);
     startRestore(site, backup, /* asSource= */ true);
-    waitUntil(() -> getLog(site).role == Role.SOURCE);
+    waitUntil(() -> getLog(site).role == PartitionRole.SOURCE);
   }
 
   void startRestore(Site site, Backups.Backup backup, boolean asSource) {

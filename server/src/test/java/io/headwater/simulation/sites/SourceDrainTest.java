@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
@@ -183,7 +183,7 @@ final class SourceDrainTest {
         (fromSite, toSite, _, message) ->
             fromSite.equals(sites.siteA.name)
                 && toSite.equals(sites.siteB)
-                && sites.getLog(sites.siteA).role == Role.SOURCE
+                && sites.getLog(sites.siteA).role == PartitionRole.SOURCE
                 && message instanceof SourceMessage.Stream;
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.runForSeconds(30);

@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Version;
 import io.headwater.simulation.sites.CommitHistory.KeyChange;
 import java.util.Arrays;
@@ -40,11 +40,11 @@ final class SourceRecorder {
   }
 
   void recordBatch() {
-    if (before.getRole() == Role.SOURCE) {
+    if (before.getRole() == PartitionRole.SOURCE) {
       enterEpoch(before.getPosition().epoch());
       currentSequence = before.getPosition().sequence();
     }
-    boolean endsAsSource = after.getRole() == Role.SOURCE;
+    boolean endsAsSource = after.getRole() == PartitionRole.SOURCE;
     for (KeyChange change : changes) {
       if (change.next() == null) {
         continue;

@@ -3,7 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
@@ -32,7 +32,7 @@ final class SourceRestartTest {
       SiteNode leader = sites.findLeader(sites.siteA);
       assertThat(sites.tryOperation(leader, Kind.UPDATE, sites.getKey(0)).succeeded).isFalse();
       sites.runForSeconds(0.02);
-    } while (sites.getLog(sites.siteA).role == Role.SOURCE);
+    } while (sites.getLog(sites.siteA).role == PartitionRole.SOURCE);
   }
 
   @ParameterizedTest

@@ -3,7 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -171,7 +171,9 @@ final class TakeoverRegressionTest {
     sites.dropMessages(sites.siteA, SourceMessage.Start.class);
     var _ = sites.deployment.operator.promoteSite(sites.siteB, 0);
     sites.waitUntil(
-        () -> sites.getLog(sites.siteA).role == Role.SINK && sites.getLog(sites.siteB).isSource());
+        () ->
+            sites.getLog(sites.siteA).role == PartitionRole.SINK
+                && sites.getLog(sites.siteB).isSource());
     sites.isolateAllSites();
     sites.deliverAllMessages();
     assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
@@ -243,7 +245,7 @@ final class TakeoverRegressionTest {
   void endsASwitchoverThatAPromotionSupersedes() {
     var sites = ScriptedSites.startSites(1);
     var switchover = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
-    sites.waitUntil(() -> sites.getLog(sites.siteA).role == Role.SINK);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role == PartitionRole.SINK);
     sites.isolateSite(sites.siteB);
 
     sites.promoteSite(sites.siteA, 0);

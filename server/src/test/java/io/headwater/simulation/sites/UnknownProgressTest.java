@@ -3,7 +3,7 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.partition.Role;
+import io.headwater.partition.log.PartitionRole;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -73,7 +73,7 @@ final class UnknownProgressTest {
 
     sites.deployment.healLink(sites.siteA, sites.siteC);
 
-    sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role != PartitionRole.SOURCE);
   }
 
   @Test
@@ -85,7 +85,7 @@ final class UnknownProgressTest {
 
     sites.deployment.healLink(sites.siteB, sites.siteC);
 
-    sites.waitUntil(() -> sites.getLog(sites.siteA).role != Role.SOURCE);
+    sites.waitUntil(() -> sites.getLog(sites.siteA).role != PartitionRole.SOURCE);
     sites.writeKey(sites.siteC, sites.getKey(0));
     sites.checkConvergence();
   }

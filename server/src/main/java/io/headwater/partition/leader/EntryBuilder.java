@@ -1,0 +1,243 @@
+package io.headwater.partition.leader;
+
+import io.headwater.delta.InflatedDeltas;
+import io.headwater.partition.changelog.ChangeQueue;
+import io.headwater.partition.log.Change;
+import io.headwater.partition.log.EntryCosts;
+import io.headwater.partition.log.KeyMutation;
+import io.headwater.partition.log.PartitionEntry;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.raft.RaftGroup;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import io.headwater.runtime.HeapBudget;
+import io.headwater.storage.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a leader's changes into its next log entry, and shows them in its {@link PendingState}
+ * at once. A caller that changes anything calls {@link #commitEntry} in the same task.
+ */
+public final class EntryBuilder {
+  /** An entry of this leader that is not applied yet. */
+  public record Proposal(
+      PartitionEntry entry,
+      UnappliedChanges.PendingEntry pendingEntry,
+      List<KeyMutation> mutations,
+      long heapBytes,
+      Runnable onApplied) {}
+
+  private final PendingState pending;
+  private final RaftGroup group;
+  private final long term;
+  private final HeapBudget.Account memory;
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private final InflatedDeltas inflatedDeltas = new InflatedDeltas();
+
+  private List<KeyMutation> mutations = new ArrayList<>();
+  private List<PartitionEntry.RowChange> rows = new ArrayList<>();
+  private byte @Nullable [] replicationState;
+  private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
+  private boolean queued;
+  private long entryBytes;
+  private long restoredCopyId;
+
+  /** Each proposal is charged to {@code memory} until it is applied. */
+  EntryBuilder(PendingState pending, RaftGroup group, long term, HeapBudget.Account memory) {
+    this.pending = pending;
+    this.group = group;
+    this.term = term;
+    this.memory = memory;
+  }
+
+  public void setState(PartitionState newState) {
+    pending.setState(newState);
+  }
+
+  public void setReplicationState(byte[] encodedState) {
+    replicationState = encodedState;
+  }
+
+  /**
+   * At the source, writes {@code record} or, if it is null, a tombstone at the next position, and
+   * queues the change for the sinks.
+   *
+   * @param transactional whether every site must show the change together with others of its slot
+   */
+  public void writeRecord(Key key, byte @Nullable [] record, boolean transactional) {
+    writeRecord(key, record, pending.encodeDelta(key, record), transactional);
+  }
+
+  /** {@code delta} is the result of {@link KeyStates#encodeDelta} for the key's evaluated state. */
+  public void writeRecord(
+      Key key, byte @Nullable [] record, byte @Nullable [] delta, boolean transactional) {
+    Version version = pending.getState().position().getNext();
+
+    KeyMetadata replaced = pending.getKeyMetadata(key);
+    // A change of a deleted key has no base version that tells a sink whether it has that delete.
+    boolean followsTransaction =
+        replaced != null
+            && replaced.isTombstone()
+            && !replaced.lastTransaction().equals(Version.ZERO);
+    Version lastTransaction =
+        KeyMetadata.computeLastTransaction(replaced, version, transactional || followsTransaction);
+    addMutation(
+        key,
+        KeyState.createState(key, version, lastTransaction, record),
+        delta,
+        record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
+    setState(pending.getState().withPosition(version));
+    queued = true;
+  }
+
+  private byte @Nullable [] encodeInflatedDelta(Key key, byte[] record, byte[] delta) {
+    KeyState base =
+        InflatedDeltas.isCandidate(record, delta.length) ? pending.getKeyState(key) : null;
+    return base == null || base.record() == null
+        ? null
+        : inflatedDeltas.encodeWithBackoff(base.record(), record, delta.length);
+  }
+
+  /**
+   * Sets the state of {@code key} without queueing the change.
+   *
+   * @param next null removes a tombstone
+   * @param delta if not null, turns the key's evaluated record into that of {@code next}. Replicas
+   *     get the record instead of an inflated delta, because their zlib may differ.
+   */
+  public void changeKey(Key key, @Nullable KeyState next, byte @Nullable [] delta) {
+    addMutation(key, next, delta == null || InflatedDeltas.hasMarker(delta) ? null : delta, null);
+  }
+
+  private void addMutation(
+      Key key, @Nullable KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
+    int recordBytes = next == null ? 0 : next.metadata().recordBytes();
+    KeyMutation mutation =
+        new KeyMutation(
+            key,
+            pending.getKeyMetadata(key),
+            next,
+            delta != null && delta.length < recordBytes ? delta : null,
+            inflatedDelta);
+    mutations.add(mutation);
+    pending.addMutation(mutation, pendingEntry);
+    entryBytes += key.getBytes().length + recordBytes;
+  }
+
+  /** Puts a row of {@code table} or, if {@code value} is null, deletes it. */
+  public void changeRow(Table table, byte[] key, byte @Nullable [] value) {
+    rows.add(
+        value == null
+            ? new PartitionEntry.RowChange(
+                table, key, PartitionEntry.RowChange.Kind.DELETE, new byte[0])
+            : new PartitionEntry.RowChange(table, key, PartitionEntry.RowChange.Kind.PUT, value));
+    pending.addRowChange(rows.getLast());
+    entryBytes += key.length + (value == null ? 0 : value.length);
+  }
+
+  /** Deletes the rows of {@code table} from {@code firstKey} up to the greater {@code endKey}. */
+  public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
+    rows.add(
+        new PartitionEntry.RowChange(
+            table, firstKey, PartitionEntry.RowChange.Kind.DELETE_RANGE, endKey));
+    entryBytes += firstKey.length + endKey.length;
+  }
+
+  /**
+   * Makes each replica replace its records with the copy {@code copyId} of its store's restore
+   * area. A replica that lacks it requests a snapshot. The entry may change no key or row.
+   */
+  public void installRestoredCopy(long copyId) {
+    restoredCopyId = copyId;
+  }
+
+  /** Returns the size of the keys, records and rows that the uncommitted entry writes. */
+  public long getEntryBytes() {
+    return entryBytes;
+  }
+
+  boolean fitsShare(long heapBytes) {
+    return memory.fitsShare(getEntryHeapBytes() + heapBytes);
+  }
+
+  public long getEntryHeapBytes() {
+    return EntryCosts.estimateHeapBytes(mutations.size() + rows.size(), entryBytes);
+  }
+
+  /**
+   * Proposes what was collected. {@code onApplied} runs once it is applied, unless leadership ends
+   * first.
+   */
+  public void commitEntry(Runnable onApplied) {
+    commitEntry(() -> {}, onApplied);
+  }
+
+  /** Also passes {@code onCommitted} to the Raft group, which runs it on its own scheduler. */
+  public void commitEntry(Runnable onCommitted, Runnable onApplied) {
+    List<Change> changes = new ArrayList<>(mutations.size());
+    List<Optional<KeyMetadata>> replacedMetadata = new ArrayList<>();
+    for (KeyMutation mutation : mutations) {
+      changes.add(Change.describeMutation(mutation));
+      if (changes.getLast().kind() != Change.Kind.DELTA) {
+        replacedMetadata.add(Optional.ofNullable(mutation.previous()));
+      }
+    }
+    PartitionState state = pending.getState();
+    byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
+    if (queued) {
+      state =
+          state.withQueueEnd(
+              state.position(),
+              state.queueEndOffset() + ChangeQueue.computeRowBytes(encodedChanges));
+      setState(state);
+    }
+    PartitionEntry entry =
+        new PartitionEntry(
+            state,
+            replicationState,
+            rows,
+            queued,
+            encodedChanges,
+            replacedMetadata,
+            restoredCopyId);
+    UnappliedChanges.PendingEntry proposed = pendingEntry;
+    proposed.role = state.role();
+    pendingEntry = new UnappliedChanges.PendingEntry();
+    long heapBytes = getEntryHeapBytes();
+    memory.chargeBytes(heapBytes);
+    proposals.add(new Proposal(entry, proposed, mutations, heapBytes, onApplied));
+    group.propose(term, entry.encodeEntry(), index -> proposed.index = index, onCommitted);
+    mutations = new ArrayList<>();
+    rows = new ArrayList<>();
+    replicationState = null;
+    queued = false;
+    entryBytes = 0;
+    restoredCopyId = 0;
+    pending.clearLoadedStates();
+  }
+
+  public UnappliedChanges.PendingEntry getPendingEntry() {
+    return pendingEntry;
+  }
+
+  public Proposal takeProposal() {
+    return proposals.remove();
+  }
+
+  /** Forgets {@code proposal}, whose changes the store now holds. */
+  public void releaseProposal(Proposal proposal) {
+    memory.releaseBytes(proposal.heapBytes());
+    pending.removeEntry(proposal.entry(), proposal.mutations(), proposal.pendingEntry());
+  }
+
+  void releaseMemory() {
+    memory.closeAccount();
+  }
+}

@@ -1,0 +1,69 @@
+package io.headwater.partition.leader;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.partition.scheduling.LeaderPermits;
+import io.headwater.partition.scheduling.LeaderScheduler;
+import io.headwater.raft.RaftGroup;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a partition's leader for one Raft term. */
+public final class PartitionLeader {
+  private final ReplicaView replica;
+  private final long term;
+  private final PendingState pendingState;
+  private final EntryBuilder entryBuilder;
+  private final LeaderScheduler scheduler;
+  private Supplier<@Nullable Failure> admissionCheck = () -> Failure.UNAVAILABLE;
+
+  public PartitionLeader(
+      ReplicaView replica, RaftGroup group, long term, LeaderScheduler scheduler) {
+    this.replica = replica;
+    this.term = term;
+    this.scheduler = scheduler;
+    pendingState = new PendingState(replica.getStore(), replica.getAppliedState());
+    entryBuilder =
+        new EntryBuilder(
+            pendingState, group, term, replica.getContext().proposalBudget().openAccount());
+  }
+
+  public ReplicaView getReplica() {
+    return replica;
+  }
+
+  public PendingState getPendingState() {
+    return pendingState;
+  }
+
+  public EntryBuilder getEntryBuilder() {
+    return entryBuilder;
+  }
+
+  public LeaderScheduler getScheduler() {
+    return scheduler;
+  }
+
+  /**
+   * Returns why the partition refuses writes now, or null. Every kind of write checks this in the
+   * task that evaluates it, because a switchover relies on no write following its drain.
+   */
+  public @Nullable Failure getWriteFailure() {
+    return admissionCheck.get();
+  }
+
+  public void setAdmissionCheck(Supplier<@Nullable Failure> check) {
+    admissionCheck = check;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public void stopLeading() {
+    scheduler.stopTasks();
+    entryBuilder.releaseMemory();
+    LeaderPermits permits = replica.getContext().permits();
+    permits.expiryBacklog.releasePermit(scheduler);
+    permits.purgeBacklog.releasePermit(scheduler);
+  }
+}

@@ -1,0 +1,109 @@
+package io.headwater.partition.log;
+
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.record.KeyMetadata;
+import io.headwater.storage.StoreBatch;
+import io.headwater.storage.Table;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a partition's Raft entry. The format is one version byte and then the components.
+ *
+ * @param state the state after the entry
+ * @param replicationState the new replication state, or null if it is unchanged
+ * @param queued whether {@code changes} also become a row of the real-time queue
+ * @param changes see {@link Change#encodeChanges}
+ * @param replacedMetadata for each change without a delta, what its key held before, so that a
+ *     follower applies it without a read.
+ * @param restoredCopyId see {@code EntryBuilder.installRestoredCopy}; 0, which is not encoded, in
+ *     other entries
+ */
+public record PartitionEntry(
+    PartitionState state,
+    byte @Nullable [] replicationState,
+    List<RowChange> rows,
+    boolean queued,
+    byte[] changes,
+    List<Optional<KeyMetadata>> replacedMetadata,
+    long restoredCopyId) {
+  private static final int FORMAT_VERSION = 4;
+
+  /** Later versions only add flags, tables and optional components. */
+  private static final int OLDEST_READ_VERSION = 2;
+
+  /**
+   * A change of a table.
+   *
+   * @param argument the value for {@code PUT}, the exclusive end key for {@code DELETE_RANGE}, and
+   *     otherwise empty
+   */
+  public record RowChange(Table table, byte[] key, Kind kind, byte[] argument) {
+    /** The ordinal is part of the log format. */
+    public enum Kind {
+      DELETE,
+      PUT,
+      DELETE_RANGE
+    }
+
+    private static RowChange readFrom(ByteReader reader) {
+      Table table = reader.readEnum(Table.values());
+      byte[] key = reader.readSizedBytes();
+      Kind kind = reader.readEnum(Kind.values());
+      return new RowChange(
+          table, key, kind, kind == Kind.DELETE ? new byte[0] : reader.readSizedBytes());
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeEnum(table).writeSizedBytes(key).writeEnum(kind);
+      if (kind != Kind.DELETE) {
+        writer.writeSizedBytes(argument);
+      }
+    }
+
+    public void addToBatch(StoreBatch batch) {
+      switch (kind) {
+        case DELETE -> batch.deleteRow(table, key);
+        case PUT -> batch.putRow(table, key, argument);
+        case DELETE_RANGE -> batch.deleteRows(table, key, argument);
+      }
+    }
+  }
+
+  public static PartitionEntry decodeEntry(byte[] payload) {
+    ByteReader reader = new ByteReader(payload);
+    reader.readFormatVersion("partition log entry", OLDEST_READ_VERSION, FORMAT_VERSION);
+    return new PartitionEntry(
+        PartitionState.readFrom(reader),
+        reader.readBoolean() ? reader.readSizedBytes() : null,
+        reader.readList(RowChange::readFrom),
+        reader.readBoolean(),
+        reader.readSizedBytes(),
+        reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))),
+        reader.getRemaining() > 0 ? reader.readLong() : 0);
+  }
+
+  public byte[] encodeEntry() {
+    int capacity = ByteWriter.countBufferedBytes(changes) + 256;
+    for (RowChange row : rows) {
+      capacity += row.key.length + ByteWriter.countBufferedBytes(row.argument) + 32;
+    }
+    ByteWriter writer = ByteWriter.createGathering(capacity).writeByte(FORMAT_VERSION);
+    state.writeTo(writer);
+    writer.writeNullableBytes(replicationState).writeList(rows, RowChange::writeTo);
+    writer.writeBoolean(queued).writeSizedBytes(changes);
+    writer.writeList(
+        replacedMetadata,
+        (metadata, output) -> output.writeNullable(metadata.orElse(null), KeyMetadata::writeTo));
+    if (restoredCopyId != 0) {
+      writer.writeLong(restoredCopyId);
+    }
+    return writer.toByteArray();
+  }
+
+  public List<Change> decodeChanges() {
+    return Change.decodeChanges(new ByteReader(changes), state.position().epoch());
+  }
+}

@@ -1,0 +1,395 @@
+package io.headwater.partition.read;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.QuarantinedKeyException;
+import io.headwater.keyspace.TimeSliceException;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.ReplicaView;
+import io.headwater.partition.leader.UnappliedChanges;
+import io.headwater.partition.log.KeyMutation;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.StoreHeader;
+import io.headwater.partition.repair.PublishedView;
+import io.headwater.partition.repair.UndoLog;
+import io.headwater.partition.scheduling.CostClass;
+import io.headwater.partition.scheduling.ReadBarrier;
+import io.headwater.partition.scheduling.ReplicaContext;
+import io.headwater.raft.RaftGroup;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.SlotGroups;
+import io.headwater.runtime.LargeAllocations;
+import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs linearizable read operations on a replica, off the partition's scheduler. Thread-safe. */
+public final class ReadPipeline {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadPipeline.class);
+
+  /** A larger record would delay the other connections of the caller's event loop. */
+  private static final int MAX_INLINE_RECORD_BYTES = 32 << 10;
+
+  /** The replica that a pipeline reads. */
+  public interface Host extends ReplicaView {
+    /** Thread-safe. */
+    RaftGroup getRaftGroup();
+
+    ReadBarrier getReadBarrier();
+
+    /** Gives up the replica's state. Call it on the partition's scheduler. */
+    void handleDamage(DamagedDataException damage);
+  }
+
+  private enum Outcome {
+    SUCCEEDED,
+    EXPIRED_KEY_READ,
+    NOT_READABLE,
+    TOO_SLOW,
+    TOO_LARGE,
+    KEY_QUARANTINED,
+    SNAPSHOT_REQUIRED,
+    FAILED
+  }
+
+  /** The states at a log {@code index} of the keys whose changes up to it were not yet applied. */
+  private record Overlay(long index, Map<Key, KeyState> states) {
+    static final Overlay EMPTY = new Overlay(0, Map.of());
+
+    /**
+     * Returns the states to read instead of those of a snapshot with {@code header}, which was
+     * opened after they were collected. A snapshot past {@code index} is read alone, because its
+     * other keys are newer.
+     */
+    Map<Key, KeyState> selectStates(StoreHeader header) {
+      return header.applied().index() >= index ? Map.of() : states;
+    }
+  }
+
+  private final Host replica;
+  private final RestartReadGate restartGate;
+
+  /**
+   * Odd while reads are refused. A read counts only if the value is the same before and after it.
+   */
+  private volatile int accessNumber = 1;
+
+  /** A read without a snapshot counts only if this is the same object before and after it. */
+  private volatile ReadFilter filter = ReadFilter.CLOSED;
+
+  public ReadPipeline(Host replica, RestartReadGate restartGate) {
+    this.restartGate = restartGate;
+    this.replica = replica;
+  }
+
+  /** Call this on the partition's scheduler: with false before the store stops being readable. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
+  public void setReadable(boolean readable) {
+    if (readable != isReadable(accessNumber)) {
+      accessNumber++;
+    }
+  }
+
+  /** Call this on the partition's scheduler, before the store changes to {@code state}. */
+  public void prepareState(PartitionState state) {
+    if (!ReadFilter.createFilter(state).equals(filter)) {
+      filter = ReadFilter.CLOSED;
+    }
+  }
+
+  /** Call this on the partition's scheduler, once the store has {@code state}. */
+  public void setState(PartitionState state) {
+    ReadFilter next = ReadFilter.createFilter(state);
+    if (!next.equals(filter)) {
+      filter = next;
+    }
+  }
+
+  /**
+   * Runs {@code operations} once this replica has applied everything committed before this call.
+   */
+  public void submitOperations(List<? extends Operation> operations) {
+    if (!replica.isServing()) {
+      Operation.failOperations(operations, Failure.LOADING);
+      return;
+    }
+    replica
+        .getReadBarrier()
+        .awaitCurrentState(
+            () -> {
+              if (!restartGate.isClosed()
+                  || !restartGate.tryDelayRead(() -> submitOperations(operations))) {
+                runOnReadPool(
+                    operations,
+                    operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess));
+              }
+            },
+            () -> Operation.failOperations(operations, Failure.UNAVAILABLE));
+  }
+
+  /**
+   * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
+   * known keys needs only the confirmation that it still leads, and rarely waits for the
+   * partition's scheduler. A single key without such a change is read meanwhile: on the caller's
+   * thread if it is cached (journal/read-path.md).
+   */
+  public void submitToLeader(PartitionLeader leader, List<? extends Operation> operations) {
+    List<Operation> awaitingApply = new ArrayList<>(0);
+    List<Operation> deferred = new ArrayList<>(0);
+    List<Operation> uncached = new ArrayList<>(0);
+    UnconfirmedReads unconfirmed = new UnconfirmedReads();
+    for (Operation operation : operations) {
+      List<Key> keys = operation.getKeys();
+      if (keys.isEmpty()
+          || operation.containsScript()
+          || !replica.isServing()
+          || restartGate.isClosed()
+          || hasPendingTransition(leader, keys)) {
+        awaitingApply.add(operation);
+      } else if (keys.size() > 1
+          || leader.getPendingState().getUnappliedChanges().containsKey(keys.getFirst())) {
+        deferred.add(operation);
+      } else if (tryExecuteCached(operation)) {
+        unconfirmed.addOperation(operation);
+      } else {
+        uncached.add(operation);
+      }
+    }
+    if (!awaitingApply.isEmpty()) {
+      submitOperations(awaitingApply);
+    }
+    runOnReadPool(
+        uncached, operation -> runOperation(operation, Overlay.EMPTY, unconfirmed::addOperation));
+    if (awaitingApply.size() < operations.size()) {
+      RaftGroup group = replica.getRaftGroup();
+      group.requestLeaderReadIndex(
+          index -> {
+            if (index != RaftGroup.READ_FAILED && group.getStatus().term() == leader.getTerm()) {
+              unconfirmed.endRound(Operation::onSuccess);
+              deferred.removeIf(operation -> tryCompleteFromMemory(leader, operation, index));
+              runOnReadPool(deferred, operation -> runAtIndex(leader, operation, index));
+            } else {
+              unconfirmed.endRound(operation -> operation.onFailure(Failure.UNAVAILABLE));
+              Operation.failOperations(deferred, Failure.UNAVAILABLE);
+            }
+          });
+    }
+  }
+
+  /** Executes an {@code operation} on one key if the cache holds its applied state. */
+  private boolean tryExecuteCached(Operation operation) {
+    int initialAccessNumber = accessNumber;
+    byte[] record = replica.getStore().findCachedRecord(operation.getKeys().getFirst());
+    return record != null
+        && record.length <= MAX_INLINE_RECORD_BYTES
+        && executeOperation(
+                operation, CostClass.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber, false)
+            == Outcome.SUCCEEDED;
+  }
+
+  /** Like {@link #runAtIndex}, but returns false instead of blocking. */
+  private boolean tryCompleteFromMemory(PartitionLeader leader, Operation operation, long index) {
+    List<Key> keys = operation.getKeys();
+    Overlay overlay = keys.size() > 1 ? null : findOverlay(leader, keys, index);
+    if (overlay == null) {
+      return false;
+    }
+    KeyState state = overlay.states.get(keys.getFirst());
+    boolean executed =
+        state == null
+            ? tryExecuteCached(operation)
+            : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
+                && executeOperation(
+                        operation, CostClass.EVENT_LOOP, null, overlay, accessNumber, false)
+                    == Outcome.SUCCEEDED;
+    if (executed) {
+      operation.onSuccess();
+    }
+    return executed;
+  }
+
+  /** Runs {@code operation} on a state that includes its keys' changes through {@code index}. */
+  private void runAtIndex(PartitionLeader leader, Operation operation, long index) {
+    Overlay overlay = findOverlay(leader, operation.getKeys(), index);
+    if (overlay == null) {
+      submitOperations(List.of(operation));
+    } else {
+      runOperation(operation, overlay, Operation::onSuccess);
+    }
+  }
+
+  /** Returns null if a read of {@code keys} must wait until {@code index} is applied. */
+  private @Nullable Overlay findOverlay(PartitionLeader leader, List<Key> keys, long index) {
+    ReadFilter initialFilter = filter;
+    long unpublishedGroups = replica.getAppliedState().getUnpublishedGroups();
+    Map<Key, KeyState> committedStates = new HashMap<>();
+    for (Key key : keys) {
+      UnappliedChanges.Node node =
+          leader.getPendingState().getUnappliedChanges().findCommittedNode(key, index);
+      if (node == null || SlotGroups.containsKey(unpublishedGroups, key)) {
+        continue;
+      }
+      KeyState state = findVisibleState(node.mutation);
+      if (state == null || node.entry.role != replica.getAppliedState().role()) {
+        return null;
+      }
+      committedStates.put(key, state);
+    }
+    return hasPendingTransition(leader, keys) || hasFilterChanged(initialFilter)
+        ? null
+        : new Overlay(index, committedStates);
+  }
+
+  /**
+   * Returns whether the unapplied entries may publish a group of {@code keys}, or begin its repair.
+   * Otherwise they change either only its published state or only its unpublished one.
+   */
+  private static boolean hasPendingTransition(PartitionLeader leader, List<Key> keys) {
+    long groups = UndoLog.getPendingGroups(leader);
+    return groups != SlotGroups.NONE
+        && keys.stream().anyMatch(key -> SlotGroups.containsKey(groups, key));
+  }
+
+  /** An equal filter may be a later one, with a whole repair between the two. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasFilterChanged(ReadFilter initialFilter) {
+    return filter != initialFilter || initialFilter == ReadFilter.CLOSED;
+  }
+
+  /** A purge changes nothing that a client sees, so its key is read as the purged tombstone. */
+  private static @Nullable KeyState findVisibleState(KeyMutation mutation) {
+    KeyMetadata previous = mutation.previous();
+    return mutation.next() == null && previous != null && previous.isTombstone()
+        ? new KeyState(previous, null)
+        : mutation.next();
+  }
+
+  private static boolean isReadable(int accessNumber) {
+    return accessNumber % 2 == 0;
+  }
+
+  private void runOnReadPool(List<? extends Operation> operations, Consumer<Operation> action) {
+    if (!operations.isEmpty()) {
+      replica.getContext().readExecutor().execute(() -> operations.forEach(action));
+    }
+  }
+
+  private void runOperation(Operation operation, Overlay overlay, Consumer<Operation> onExecuted) {
+    runOperation(operation, CostClass.READ_POOL, overlay, accessNumber, onExecuted);
+  }
+
+  private void runOperation(
+      Operation operation,
+      CostClass lane,
+      Overlay overlay,
+      int initialAccessNumber,
+      Consumer<Operation> onExecuted) {
+    boolean snapshotRequired = operation.getKeys().size() > 1 || operation.containsScript();
+    Outcome outcome =
+        executeOperation(operation, lane, null, overlay, initialAccessNumber, snapshotRequired);
+    if (outcome == Outcome.SNAPSHOT_REQUIRED) {
+      outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber, true);
+    }
+    switch (outcome) {
+      case TOO_SLOW, TOO_LARGE -> {
+        boolean tooSlow = outcome == Outcome.TOO_SLOW;
+        CostClass nextLane =
+            tooSlow && lane == CostClass.READ_POOL && operation.containsScript()
+                ? CostClass.SCRIPT
+                : lane.selectNextLane(tooSlow);
+        ReplicaContext context = replica.getContext();
+        context
+            .permits()
+            .getLanePermits(nextLane)
+            .reads()
+            .submitRead(
+                context.readExecutor(),
+                () -> runOperation(operation, nextLane, overlay, initialAccessNumber, onExecuted));
+      }
+      case SUCCEEDED -> onExecuted.accept(operation);
+      case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
+      case KEY_QUARANTINED -> operation.onFailure(Failure.DIVERGED);
+      case NOT_READABLE -> operation.onFailure(Failure.LOADING);
+      case FAILED, SNAPSHOT_REQUIRED -> operation.onFailure(Failure.UNAVAILABLE);
+    }
+  }
+
+  private Outcome executeOperation(
+      Operation operation,
+      CostClass lane,
+      byte @Nullable [] cachedRecord,
+      Overlay overlay,
+      int initialAccessNumber,
+      boolean snapshotRequired) {
+    if (!isReadable(initialAccessNumber) || accessNumber != initialAccessNumber) {
+      return Outcome.NOT_READABLE;
+    }
+    PartitionStore store = replica.getStore();
+    ReadFilter initialFilter = filter;
+    try (PartitionSnapshot snapshot = snapshotRequired ? store.openSnapshot() : null) {
+      PartitionView view = store;
+      PartitionState state = replica.getAppliedState();
+      Map<Key, KeyState> committedStates = overlay.states;
+      if (snapshot != null) {
+        StoreHeader header = StoreHeader.decodeHeader(snapshot.readHeader());
+        state = header.state();
+        view = PublishedView.createView(snapshot, state);
+        committedStates = overlay.selectStates(header);
+      }
+      ReadKeyspace keyspace =
+          new ReadKeyspace(
+              view,
+              replica.getRemovedKeys(),
+              cachedRecord,
+              committedStates,
+              () -> PublishedView.countKeys(store),
+              state,
+              snapshot != null,
+              replica.getContext().clock().getWallTimeMillis(),
+              lane.isTimeSliced(operation));
+      lane.runRequest(() -> operation.execute(keyspace));
+      if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
+        return Outcome.FAILED;
+      }
+      if (snapshot == null
+          && (!initialFilter.passesRead(
+                  operation.getKeys(),
+                  lane == CostClass.EVENT_LOOP ? store::findCachedMetadata : store::getMetadata)
+              || hasFilterChanged(initialFilter))) {
+        return Outcome.SNAPSHOT_REQUIRED;
+      }
+      return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
+    } catch (QuarantinedKeyException _) {
+      return Outcome.KEY_QUARANTINED;
+    } catch (TimeSliceException _) {
+      return Outcome.TOO_SLOW;
+    } catch (LargeAllocations.RefusedException _) {
+      return Outcome.TOO_LARGE;
+    } catch (DamagedDataException damage) {
+      replica
+          .getScheduler()
+          .execute(
+              () -> {
+                // A read that overlaps the replacement of the store proves nothing about the new
+                // one.
+                if (accessNumber == initialAccessNumber) {
+                  replica.handleDamage(damage);
+                }
+              });
+    } catch (RuntimeException exception) {
+      LOGGER.error("a read operation failed", exception);
+    }
+    return Outcome.FAILED;
+  }
+}

@@ -1,0 +1,239 @@
+package io.headwater.partition.repair;
+
+import io.headwater.partition.leader.EntryReservation;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.log.Change;
+import io.headwater.partition.log.DivergedKey;
+import io.headwater.partition.log.DivergenceHook;
+import io.headwater.partition.log.DivergenceHook.Verdict;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.UndoRow;
+import io.headwater.partition.log.UndoTable;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.SlotGroups;
+import io.headwater.storage.KeyReads;
+import io.headwater.storage.Table;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does the work per key that remains after a repair has ended: it rolls back a discarded repair,
+ * and lists the {@link DivergedKey}s of a published one. Neither changes the answer of a read, so
+ * it uses bounded entries, and any later leader continues it.
+ */
+public final class RepairFinisher {
+  private static final int MAX_ENTRY_KEYS = 256;
+  private static final long MAX_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_UNAPPLIED_ENTRIES = 3;
+
+  /**
+   * The rows of {@code group} in {@code table}, of which those through {@code lastKey} are done.
+   */
+  private record Cursor(Table table, int group, @Nullable Key lastKey) {}
+
+  private final PartitionLeader leader;
+  private final DivergenceHook hook;
+  private final Consumer<Runnable> committer;
+  private final EntryReservation memory;
+  private final Map<Table, Key> lastKeys = new EnumMap<>(Table.class);
+  private int unappliedCount;
+  private boolean awaitingMemory;
+  private boolean stagedChangesChecked;
+
+  /** {@code committer} commits the entry, with the state that {@code hook} has changed. */
+  public RepairFinisher(PartitionLeader leader, DivergenceHook hook, Consumer<Runnable> committer) {
+    this.leader = leader;
+    this.hook = hook;
+    this.committer = committer;
+    this.memory = new EntryReservation(leader, this::useMemoryGrant);
+  }
+
+  /** Proposes the next entries, if any work remains. Call it while the leader's entry is empty. */
+  public void advanceRepairs() {
+    while (unappliedCount < MAX_UNAPPLIED_ENTRIES && !awaitingMemory) {
+      Cursor cursor = findCursor();
+      if (cursor == null) {
+        deleteStagedChanges();
+        return;
+      }
+      processPage(cursor);
+    }
+  }
+
+  private void useMemoryGrant() {
+    awaitingMemory = false;
+    try {
+      advanceRepairs();
+    } finally {
+      memory.cancelReservation();
+    }
+  }
+
+  /** A group's rows are complete once the entry that ended its repair is applied. */
+  private @Nullable Cursor findCursor() {
+    PartitionState evaluated = leader.getPendingState().getState();
+    PartitionState applied = leader.getReplica().getAppliedState();
+    Cursor rollback =
+        findCursor(
+            evaluated.undo().table().getTable(),
+            evaluated.undo().rollbackGroups() & applied.undo().rollbackGroups());
+    Cursor listing =
+        findCursor(
+            Table.DIVERGED_KEYS,
+            evaluated.divergence().listingGroups() & applied.divergence().listingGroups());
+    return rollback != null ? rollback : listing;
+  }
+
+  /** A group is finished before the next begins, because its deletes may not be applied yet. */
+  private @Nullable Cursor findCursor(Table table, long groups) {
+    Key lastKey = lastKeys.get(table);
+    if (lastKey != null && SlotGroups.containsKey(groups, lastKey)) {
+      return new Cursor(table, lastKey.getSlotGroup(), lastKey);
+    }
+    lastKeys.remove(table);
+    return groups == SlotGroups.NONE
+        ? null
+        : new Cursor(table, Long.numberOfTrailingZeros(groups), null);
+  }
+
+  private void processPage(Cursor start) {
+    NavigableMap<Key, byte[]> rows = new TreeMap<>();
+    long[] byteCount = {0};
+    boolean[] last = {true};
+    HashOrderedRows.scanRows(
+        leader.getReplica().getStore(),
+        start.table,
+        HashOrderedRows.getGroupHashes(start.group),
+        start.lastKey,
+        (key, value) -> {
+          rows.put(key, value);
+          byteCount[0] += estimateBytes(start.table, key, value);
+          last[0] = rows.size() < MAX_ENTRY_KEYS && byteCount[0] < MAX_ENTRY_BYTES;
+          return last[0];
+        });
+    awaitingMemory = !memory.tryReserve(rows.size(), byteCount[0]);
+    if (awaitingMemory) {
+      return;
+    }
+    boolean listing = start.table == Table.DIVERGED_KEYS;
+    if (!rows.isEmpty()) {
+      leader.getPendingState().prefetchKeys(new KeyReads(List.copyOf(rows.keySet()), List.of()));
+      rows.forEach(listing ? this::listDivergedKey : this::restoreKey);
+      HashOrderedRows.deleteKeys(leader, start.table, rows.firstKey(), rows.lastKey());
+    }
+    if (!last[0]) {
+      lastKeys.put(start.table, rows.lastKey());
+    } else {
+      lastKeys.remove(start.table);
+      PartitionState state = leader.getPendingState().getState();
+      long group = SlotGroups.createMask(start.group);
+      leader
+          .getEntryBuilder()
+          .setState(
+              listing
+                  ? state.withDivergence(state.divergence().removeGroups(group))
+                  : state.withUndo(state.undo().removeGroups(group)));
+    }
+    commitEntry();
+    memory.cancelReservation();
+  }
+
+  /** Returns the size of the records that the row {@code value} reads and writes. */
+  private long estimateBytes(Table table, Key key, byte[] value) {
+    KeyMetadata restored =
+        table == Table.DIVERGED_KEYS
+            ? null
+            : leader.getPendingState().getState().undo().table().decodeRow(value).metadata();
+    return (long) key.getBytes().length
+        + leader.getPendingState().getRecordBytes(key)
+        + (restored == null ? value.length : restored.recordBytes());
+  }
+
+  private void restoreKey(Key key, byte[] value) {
+    UndoTable table = leader.getPendingState().getState().undo().table();
+    UndoRow row = table.decodeRow(value);
+    KeyState current = leader.getPendingState().getKeyState(key);
+    KeyMetadata replaced = current == null ? null : current.metadata();
+    KeyState restored = row.computeState(key, current);
+    if (restored != null) {
+      if (table == UndoTable.STAGED_CHANGES) {
+        listKey(key, current, restored, hook.classifyChange(key, current, restored));
+      }
+      leader
+          .getEntryBuilder()
+          .changeKey(
+              key, boundLastTransaction(restored, replaced), row.delta() ? row.payload() : null);
+    } else if (current != null) {
+      leader.getEntryBuilder().changeKey(key, null, null);
+    }
+    PartitionState state = leader.getPendingState().getState();
+    leader
+        .getEntryBuilder()
+        .setState(state.withUndo(state.undo().restoreKey(key, replaced, row.metadata())));
+  }
+
+  /** Returns {@code restored} with the lowest upper bound that a {@link Change} can express. */
+  private static KeyState boundLastTransaction(KeyState restored, @Nullable KeyMetadata replaced) {
+    KeyMetadata metadata = restored.metadata();
+    boolean transactional =
+        metadata
+            .lastTransaction()
+            .isAfter(KeyMetadata.computeLastTransaction(replaced, metadata.version(), false));
+    return new KeyState(
+        new KeyMetadata(
+            metadata.version(),
+            KeyMetadata.computeLastTransaction(replaced, metadata.version(), transactional),
+            metadata.hash(),
+            metadata.recordBytes(),
+            metadata.expiryMillis()),
+        restored.record());
+  }
+
+  private void listDivergedKey(Key key, byte[] value) {
+    DivergedKey row = DivergedKey.decodeRow(value);
+    listKey(key, row.replaced(), leader.getPendingState().getKeyState(key), row.verdict());
+  }
+
+  private void listKey(
+      Key key, @Nullable KeyState replaced, @Nullable KeyState current, Verdict verdict) {
+    if (verdict != Verdict.NONE) {
+      boolean quarantined = verdict == Verdict.QUARANTINE && Quarantine.addKey(leader, key);
+      hook.listKey(key, replaced, current, quarantined ? verdict : Verdict.LIST);
+    }
+  }
+
+  /** Deletes the changes that release 0.2.0 or 0.3.0 staged and did not publish. */
+  private void deleteStagedChanges() {
+    if (stagedChangesChecked || !leader.getReplica().getAppliedState().isSettled()) {
+      return;
+    }
+    stagedChangesChecked = true;
+    boolean[] found = {false};
+    leader
+        .getReplica()
+        .getStore()
+        .scanTable(
+            Table.STAGED_CHANGES,
+            new byte[0],
+            (_, _) -> {
+              found[0] = true;
+              return false;
+            });
+    if (found[0]) {
+      HashOrderedRows.deleteGroups(leader, Table.STAGED_CHANGES, SlotGroups.ALL);
+      commitEntry();
+    }
+  }
+
+  private void commitEntry() {
+    unappliedCount++;
+    committer.accept(() -> unappliedCount--);
+  }
+}

@@ -1,0 +1,336 @@
+package io.headwater.partition.write;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.TimeSliceException;
+import io.headwater.partition.leader.OptimisticReads;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.ReplicaView;
+import io.headwater.partition.scheduling.CostClass;
+import io.headwater.partition.scheduling.LeaderPermit;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Slots;
+import io.headwater.runtime.LargeAllocations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes write operations with large inputs or a high cost on the read pool, so that the
+ * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
+ * order and the inputs unchanged. A node holds one such result at a time per {@link CostClass}.
+ */
+final class LargeOperations {
+  static final int MIN_INPUT_BYTES = 1 << 20;
+
+  private sealed interface Outcome {}
+
+  private record Result(@Nullable WriteKeyspace keyspace) implements Outcome {}
+
+  private record LimitExceeded(CostClass nextLane) implements Outcome {}
+
+  /** An operation from its request for the permit of its lane to the release of its result. */
+  private static final class Execution {
+    final Operation operation;
+    final CostClass lane;
+    boolean running;
+    @Nullable OptimisticReads reads;
+    @Nullable Result result;
+
+    /** Whether expiries in its slot wait, so that they cannot outdate its result again. */
+    boolean repeated;
+
+    Execution(Operation operation, CostClass lane) {
+      this.operation = operation;
+      this.lane = lane;
+    }
+  }
+
+  private final PartitionLeader leader;
+  private final Consumer<List<Operation>> resumeOperations;
+
+  /** At most one per lane. */
+  private final List<Execution> executions = new ArrayList<>();
+
+  /** The operations that wait for a lane or a slot, in order of arrival. */
+  private final List<Operation> deferred = new ArrayList<>();
+
+  /** See {@link #suspendOperation}. */
+  private final List<Operation> suspended = new ArrayList<>();
+
+  private final BitSet blockedSlots = new BitSet();
+  private final Map<Operation, CostClass> requiredLanes = new WeakHashMap<>();
+  private boolean aborted;
+
+  /** {@code resumeOperations} gets the deferred operations back whenever an execution ends. */
+  LargeOperations(PartitionLeader leader, Consumer<List<Operation>> resumeOperations) {
+    this.leader = leader;
+    this.resumeOperations = resumeOperations;
+  }
+
+  /** Returns whether {@code operation} has too many keys for the partition's scheduler to read. */
+  static boolean exceedsKeyLimit(Operation operation) {
+    return operation.getKeys().size() > KeyValueService.MAX_OPERATION_KEYS;
+  }
+
+  /** Returns whether the partition's scheduler reads the keys of {@code operation} in its turn. */
+  boolean needsKeyReads(Operation operation) {
+    return !exceedsKeyLimit(operation)
+        && (hasResult(operation) || (findRequiredLane(operation) == null && !isBlocked(operation)));
+  }
+
+  boolean isIdle() {
+    return executions.isEmpty() && suspended.isEmpty();
+  }
+
+  /** Takes {@code operation} if it is large, must follow one that is, or has an outdated result. */
+  boolean tryDefer(Operation operation) {
+    Execution execution = findExecution(operation);
+    if (execution != null) {
+      boolean outdated = !Objects.requireNonNull(execution.reads).areCurrent();
+      if (outdated) {
+        execution.result = null;
+        execution.repeated = true;
+        releaseResources(execution);
+        requestPermit(execution);
+      }
+      return outdated;
+    }
+    if (isBlocked(operation)) {
+      deferOperation(operation);
+      return true;
+    }
+    CostClass lane = selectLane(operation);
+    if (lane != null) {
+      requiredLanes.put(operation, lane);
+      enterLane(operation, lane);
+    }
+    return lane != null;
+  }
+
+  /** Takes {@code operation}, which has outlasted its time slice. */
+  void deferSlowOperation(Operation operation) {
+    requiredLanes.put(operation, CostClass.SLOW);
+    enterLane(operation, CostClass.SLOW);
+  }
+
+  /**
+   * Drops the result of {@code operation}, and holds it and the later operations of its slots until
+   * {@link #resumeOperation}. Expiries pass it.
+   */
+  void suspendOperation(Operation operation) {
+    suspended.add(operation);
+    operation.onDeferred();
+    blockSlots(operation);
+    releaseResult(operation);
+  }
+
+  void resumeOperation(Operation operation) {
+    if (suspended.remove(operation)) {
+      deferred.addFirst(operation);
+      resumeDeferred();
+    }
+  }
+
+  /** Returns whether {@code operation} was executed here, and so cannot be deferred again. */
+  boolean hasResult(Operation operation) {
+    return findExecution(operation) != null;
+  }
+
+  /** Returns the changes of {@code operation}, or null if the caller must execute it. */
+  @Nullable WriteKeyspace findResult(Operation operation) {
+    Execution execution = findExecution(operation);
+    return execution == null || execution.result == null ? null : execution.result.keyspace;
+  }
+
+  /** Call this once {@code operation} has been proposed or has failed. It may resume others. */
+  void releaseResult(Operation operation) {
+    Execution execution = findExecution(operation);
+    if (execution != null) {
+      removeExecution(execution);
+      resumeDeferred();
+    }
+  }
+
+  /** Fails the deferred operations, as soon as no other thread executes one of them. */
+  void abortOperations() {
+    aborted = true;
+    deferred.addAll(0, suspended);
+    suspended.clear();
+    for (Execution execution : List.copyOf(executions)) {
+      if (!execution.running) {
+        removeExecution(execution);
+        if (execution.result == null) {
+          deferred.addFirst(execution.operation);
+        }
+      }
+    }
+    if (executions.isEmpty()) {
+      Operation.failOperations(deferred, Failure.NOT_LEADER);
+      deferred.clear();
+    }
+  }
+
+  private @Nullable Execution findExecution(Operation operation) {
+    for (int index = 0; index < executions.size(); index++) {
+      if (executions.get(index).operation.equals(operation)) {
+        return executions.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void enterLane(Operation operation, CostClass lane) {
+    if (executions.stream().anyMatch(execution -> execution.lane == lane)) {
+      deferOperation(operation);
+    } else {
+      operation.onDeferred();
+      executions.add(new Execution(operation, lane));
+      requestPermit(executions.getLast());
+    }
+  }
+
+  private void deferOperation(Operation operation) {
+    deferred.add(operation);
+    operation.onDeferred();
+    // A batch of expiries spans many slots, whose writes need not follow it.
+    if (operation.isAtomic()) {
+      blockSlots(operation);
+    }
+  }
+
+  private void requestPermit(Execution execution) {
+    blockSlots(execution.operation);
+    getPermit(execution).acquirePermit(leader.getScheduler(), () -> startExecution(execution));
+  }
+
+  private void removeExecution(Execution execution) {
+    executions.remove(execution);
+    releaseResources(execution);
+  }
+
+  private void releaseResources(Execution execution) {
+    if (execution.reads != null) {
+      leader.getPendingState().closeReads(execution.reads);
+      execution.reads = null;
+    }
+    getPermit(execution).releasePermit(leader.getScheduler());
+  }
+
+  private LeaderPermit getPermit(Execution execution) {
+    return leader.getReplica().getContext().permits().getLanePermits(execution.lane).write();
+  }
+
+  private void blockSlots(Operation operation) {
+    operation.getKeys().forEach(key -> blockedSlots.set(Slots.computeSlot(key.getBytes())));
+  }
+
+  private boolean isBlocked(Operation operation) {
+    return !blockedSlots.isEmpty()
+        && (operation.isAtomic() || executions.stream().anyMatch(execution -> execution.repeated))
+        && operation.getKeys().stream()
+            .anyMatch(key -> blockedSlots.get(Slots.computeSlot(key.getBytes())));
+  }
+
+  /** Returns the lane that {@code operation} needs whatever its records are, or null. */
+  private @Nullable CostClass findRequiredLane(Operation operation) {
+    CostClass lane = requiredLanes.isEmpty() ? null : requiredLanes.get(operation);
+    return lane == null && exceedsKeyLimit(operation) ? CostClass.SLOW : lane;
+  }
+
+  /** Returns null if {@code operation} may run on the partition's scheduler. */
+  private @Nullable CostClass selectLane(Operation operation) {
+    CostClass requiredLane = findRequiredLane(operation);
+    if (requiredLane != null || !operation.readsRecords()) {
+      return requiredLane;
+    }
+    long inputBytes = operation.getArgumentBytes();
+    for (Key key : operation.getKeys()) {
+      KeyMetadata metadata = leader.getPendingState().getKeyMetadata(key);
+      inputBytes += metadata == null ? 0 : metadata.recordBytes();
+    }
+    return inputBytes >= MIN_INPUT_BYTES ? CostClass.LARGE : null;
+  }
+
+  private void startExecution(Execution execution) {
+    if (aborted) {
+      // The permit was granted before a handover failed the operation.
+      return;
+    }
+    execution.running = true;
+    OptimisticReads reads = leader.getPendingState().openReads();
+    execution.reads = reads;
+    ReplicaView replica = leader.getReplica();
+    replica
+        .getContext()
+        .readExecutor()
+        .execute(
+            () -> {
+              Outcome outcome = executeOperation(execution.operation, execution.lane, reads);
+              replica.getScheduler().execute(() -> finishExecution(execution, outcome));
+            });
+  }
+
+  private Outcome executeOperation(Operation operation, CostClass lane, OptimisticReads reads) {
+    var keyspace =
+        new WriteKeyspace(
+            leader,
+            reads,
+            leader.getReplica().getContext().clock().getWallTimeMillis(),
+            lane.isTimeSliced(operation));
+    try {
+      lane.runRequest(
+          () -> {
+            operation.execute(keyspace);
+            if (keyspace.checkLimits() == null) {
+              // Small records are not announced one by one.
+              LargeAllocations.checkLimit(keyspace.countBytes());
+              keyspace.encodeChanges();
+            }
+          });
+      return new Result(keyspace);
+    } catch (TimeSliceException | LargeAllocations.RefusedException cause) {
+      return new LimitExceeded(lane.selectNextLane(cause instanceof TimeSliceException));
+    } catch (RuntimeException _) {
+      // The partition's scheduler repeats the operation, and handles the exception if it recurs.
+      return new Result(null);
+    }
+  }
+
+  private void finishExecution(Execution execution, Outcome outcome) {
+    execution.running = false;
+    if (aborted) {
+      abortOperations();
+      return;
+    }
+    switch (outcome) {
+      case Result result -> execution.result = result;
+      case LimitExceeded(CostClass nextLane) -> {
+        requiredLanes.put(execution.operation, nextLane);
+        removeExecution(execution);
+      }
+    }
+    deferred.addFirst(execution.operation);
+    resumeDeferred();
+  }
+
+  /** The operations that must still wait are deferred again, in the same order. */
+  private void resumeDeferred() {
+    resumeOperations.accept(List.copyOf(deferred));
+    deferred.clear();
+    blockedSlots.clear();
+    suspended.forEach(this::blockSlots);
+    for (Execution execution : executions) {
+      if (execution.result == null) {
+        blockSlots(execution.operation);
+      }
+    }
+  }
+}

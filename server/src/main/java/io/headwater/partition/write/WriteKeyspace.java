@@ -1,0 +1,266 @@
+package io.headwater.partition.write;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.WriteSet;
+import io.headwater.partition.leader.KeyStates;
+import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.UnappliedChanges;
+import io.headwater.partition.log.KeyMutation;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Records;
+import io.headwater.record.Version;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keyspace of one write operation. It stages changes, so an operation takes effect whole or not
+ * at all.
+ */
+final class WriteKeyspace implements Keyspace {
+  private static final int MAX_SMALL_REWRITE_BYTES = 64 << 10;
+
+  private final PartitionLeader leader;
+  private final KeyStates states;
+  private final long timeMillis;
+  private final boolean timeSliced;
+  private final WriteSet writes = new WriteSet();
+
+  /** The index in {@link #writes} of each key that is deleted because it has expired. */
+  private final Map<Key, Integer> expiredKeyIndexes = new HashMap<>();
+
+  private @Nullable Map<Key, byte @Nullable []> deltas;
+  private @Nullable Key lastAccessedKey;
+  private boolean accessesSeveralKeys;
+  private int expiringRecordCount;
+  private UnappliedChanges.@Nullable PendingEntry entry;
+
+  WriteKeyspace(PartitionLeader leader, KeyStates states, long timeMillis, boolean timeSliced) {
+    this.leader = leader;
+    this.states = states;
+    this.timeMillis = timeMillis;
+    this.timeSliced = timeSliced;
+  }
+
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    recordAccess(key);
+    if (writes.containsKey(key)) {
+      return writes.getRecord(key);
+    }
+    KeyState state = states.getKeyState(key);
+    return state == null || deleteIfExpired(key, state.metadata()) ? null : state.record();
+  }
+
+  @Override
+  public boolean hasRecord(Key key) {
+    recordAccess(key);
+    if (writes.containsKey(key)) {
+      return writes.getRecord(key) != null;
+    }
+    KeyMetadata metadata = states.getKeyMetadata(key);
+    return metadata != null && !metadata.isTombstone() && !deleteIfExpired(key, metadata);
+  }
+
+  @Override
+  public Version getChangeToken(Key key) {
+    KeyMetadata metadata = states.getKeyMetadata(key);
+    if (metadata == null) {
+      return leader.getPendingState().getState().position();
+    }
+    Integer index = hasRecord(key) ? null : expiredKeyIndexes.get(key);
+    if (index == null) {
+      return metadata.version();
+    }
+    // The version that writeChanges will give the key's tombstone.
+    Version position = leader.getPendingState().getState().position();
+    return new Version(position.epoch(), position.sequence() + index + 1);
+  }
+
+  @Override
+  public boolean hasChangedSince(Key key, Version token) {
+    recordAccess(key);
+    KeyMetadata metadata = states.getKeyMetadata(key);
+    if (metadata != null) {
+      // The token of a sink that has purged the tombstone is a later position.
+      return metadata.isTombstone()
+          ? metadata.version().isAfter(token)
+          : !getChangeToken(key).equals(token);
+    }
+    KeyMutation unappliedPurge =
+        leader.getPendingState().getUnappliedChanges().findNewestMutation(key);
+    KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();
+    return tombstone != null
+        ? tombstone.version().isAfter(token)
+        : leader.getReplica().getRemovedKeys().mayHaveChangedAfter(key, token);
+  }
+
+  @Override
+  public long getEpoch() {
+    return leader.getPendingState().getState().position().epoch();
+  }
+
+  @Override
+  public void putRecord(Key key, byte[] record) {
+    long expiryMillis = Records.getExpiryMillis(record);
+    if (expiryMillis <= timeMillis) {
+      deleteRecord(key);
+    } else {
+      expiringRecordCount += expiryMillis == Records.NO_EXPIRY ? 0 : 1;
+      recordAccess(key);
+      writes.putRecord(key, record);
+    }
+  }
+
+  @Override
+  public void deleteRecord(Key key) {
+    recordAccess(key);
+    writes.deleteRecord(key);
+  }
+
+  @Override
+  public void deleteWrittenRecord(Key key) {
+    recordAccess(key);
+    writes.deleteWrittenRecord(key);
+  }
+
+  @Override
+  public void confirmRecord(Key key) {
+    recordAccess(key);
+    writes.confirmRecord(key);
+  }
+
+  @Override
+  public void recordFlush() {
+    writes.recordFlush();
+  }
+
+  @Override
+  public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+    throw new UnsupportedOperationException("a write operation cannot scan keys");
+  }
+
+  @Override
+  public long getKeyCount() {
+    return leader.getReplica().getStore().getKeyCount();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  @Override
+  public boolean isTimeSliced() {
+    return timeSliced;
+  }
+
+  int getExpiringRecordCount() {
+    return expiringRecordCount;
+  }
+
+  /** Returns the log entry that {@link #writeChanges} has added to. */
+  UnappliedChanges.PendingEntry getEntry() {
+    return Objects.requireNonNull(entry);
+  }
+
+  /** Returns the keys that the operation has found expired. */
+  List<Key> getExpiredKeys() {
+    return writes.getRecords().keySet().stream().filter(expiredKeyIndexes::containsKey).toList();
+  }
+
+  int getChangeCount() {
+    return writes.getKeyCount();
+  }
+
+  /** Returns the size of the staged keys and records. */
+  long countBytes() {
+    return writes.getByteCount();
+  }
+
+  /** Returns why the staged changes cannot be stored, or null if they can. */
+  @Nullable Failure checkLimits() {
+    if (writes.exceedsByteLimit() || writes.exceedsKeyLimit(/* countingConfirmedKeys= */ true)) {
+      return Failure.TOO_LARGE;
+    }
+    return leader.getReplica().getContext().diskFull().getAsBoolean()
+            && writes.getRecords().entrySet().stream()
+                .anyMatch(staged -> needsDiskSpace(staged.getKey(), staged.getValue()))
+        ? Failure.DISK_FULL
+        : null;
+  }
+
+  /** A smaller record frees space, but only after it has been written whole. */
+  private boolean needsDiskSpace(Key key, byte @Nullable [] record) {
+    if (record == null || !changesRecord(key)) {
+      return false;
+    }
+    KeyMetadata previous = states.getKeyMetadata(key);
+    int freedBytes = previous == null ? 0 : previous.recordBytes() - record.length;
+    return freedBytes <= 0 || record.length > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
+  }
+
+  /** Computes the deltas that {@link #writeChanges} would otherwise compute. */
+  void encodeChanges() {
+    Map<Key, byte @Nullable []> encoded = new HashMap<>();
+    writes.getRecords().forEach((key, record) -> encoded.put(key, states.encodeDelta(key, record)));
+    deltas = encoded;
+  }
+
+  /** Adds the staged changes to the leader's entry. */
+  void writeChanges(WriteObserver observer, boolean atomic) {
+    entry = leader.getEntryBuilder().getPendingEntry();
+    // A change can depend on a key that the operation has only read, or has left unchanged.
+    boolean transactional = atomic && accessesSeveralKeys;
+    writes
+        .getRecords()
+        .forEach(
+            (key, record) -> {
+              if (changesRecord(key)) {
+                leader
+                    .getEntryBuilder()
+                    .writeRecord(
+                        key,
+                        record,
+                        deltas != null
+                            ? deltas.get(key)
+                            : leader.getPendingState().encodeDelta(key, record),
+                        transactional);
+              } else {
+                writes.confirmRecord(key);
+              }
+            });
+    observer.observeWrites(writes);
+  }
+
+  private void recordAccess(Key key) {
+    accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
+    lastAccessedKey = key;
+  }
+
+  /** Returns whether the staged {@code key} needs a new version. */
+  private boolean changesRecord(Key key) {
+    return writes.getRecord(key) != null || hasStoredRecord(key) || writes.isWrittenAndDeleted(key);
+  }
+
+  /** The delete is committed before the answer, so a slower clock cannot revive the key. */
+  private boolean deleteIfExpired(Key key, KeyMetadata metadata) {
+    boolean expired = metadata.expiryMillis() <= timeMillis;
+    if (expired) {
+      expiredKeyIndexes.put(key, writes.getKeyCount());
+      deleteRecord(key);
+    }
+    return expired;
+  }
+
+  private boolean hasStoredRecord(Key key) {
+    KeyMetadata metadata = states.getKeyMetadata(key);
+    return metadata != null && !metadata.isTombstone();
+  }
+}

@@ -1,0 +1,12 @@
+package io.headwater.partition.write;
+
+import io.headwater.keyspace.WriteSet;
+
+/** Follows the write operations of a leader. */
+public interface WriteObserver {
+  /**
+   * The entry that is being collected now has {@code writes}, and the observer may add to it. A
+   * delete that changes nothing is also among the {@link WriteSet#getConfirmedKeys}.
+   */
+  void observeWrites(WriteSet writes);
+}
