@@ -16,6 +16,7 @@ It is quarantined if the site has served a later position as a sink, and the rep
 | Release after `apply` | Delete the row at the reply, and store a release position with the quarantine | Wait for the position, then delete both in one entry. With a stored position, losing the source before the repeated write is replicated leaves a quarantined key without a row, and loses the write. |
 | A key that diverges twice | A count per key, or one owning row | The first row owns the quarantine, so discarding the second releases nothing. |
 | A rejoin that cannot finish | Refuse `discard` until it ends | That site could never be promoted, because promotion refuses quarantined keys. `--partial` accepts the list so far. |
+| A re-added sink whose stream the source does not know | Refuse it until a reset, or let it diverge | The source names the last position that it knows, and the sink moves its later changes to a marker of its own. Sending that position with `Start` would not survive an interrupted repair, because the next session accepts the sink. A sink that 0.1.0 or 0.2.0 removed takes this path too, and quarantines every key that has changed since; `sink reset` avoids that. |
 | `sink reset` | List nothing, as designed | Except at a source that was created again: only it has its acknowledged writes, and the runbook promises their list. |
 
 ## Faults that the tests found

@@ -96,6 +96,19 @@ final class InboundHandshake {
         sourceHistory.mergeHistory(state.history), context.getPositions()::getPosition);
   }
 
+  /** The next session finds the changes after {@code knownThrough} diverged, and names no run. */
+  void evaluateUnknownPosition(Version knownThrough) {
+    if (hello == null || hello.position().epoch() != knownThrough.epoch()) {
+      throw new MalformedDataException(
+          "UnknownPosition with knownThrough="
+              + knownThrough
+              + " does not answer this session's Hello");
+    }
+    context.getPositions().separateChanges(knownThrough, (int) context.createRandomId());
+    state.sink.runId = 0;
+    batches.requireEntry();
+  }
+
   void evaluateStart(SourceMessage.Start start) {
     if (open == null
         || hello == null

@@ -97,7 +97,9 @@ final class InboundSession implements InboundPipeline.Handler {
   @Override
   public void checkPhase(SourceMessage message) {
     boolean precedesStream =
-        message instanceof SourceMessage.Open || message instanceof SourceMessage.Start;
+        message instanceof SourceMessage.Open
+            || message instanceof SourceMessage.Start
+            || message instanceof SourceMessage.UnknownPosition;
     if (precedesStream == handshake.isStarted()
         && !message.equals(SourceMessage.Stream.HEARTBEAT)) {
       throw new MalformedDataException(
@@ -112,6 +114,10 @@ final class InboundSession implements InboundPipeline.Handler {
       case SourceMessage.Start start -> {
         handshake.evaluateStart(start);
         pipeline.replaceDivergentTombstones();
+      }
+      case SourceMessage.UnknownPosition unknown -> {
+        handshake.evaluateUnknownPosition(unknown.knownThrough());
+        return false;
       }
       case SourceMessage.Stream stream -> {
         if (handshake.isStarted()) {

@@ -32,7 +32,7 @@ final class OutboundSession {
    */
   private record Opening(Duration heartbeatInterval) implements Phase {}
 
-  /** The sink is accepted, and its run is being committed. */
+  /** The sink has answered. Its run is being committed, unless the session is about to end. */
   private record Starting(SinkMessage.Hello hello) implements Phase {}
 
   /** {@code Start} was sent as the packet at {@code startOffset}. */
@@ -236,8 +236,8 @@ final class OutboundSession {
     if (!(phase instanceof Opening)) {
       throw new MalformedDataException("Hello arrived twice");
     }
-    if (sink.acceptHello(received)) {
-      phase = new Starting(received);
+    phase = new Starting(received);
+    if (sink.acceptHello(received, window::sendMessage)) {
       beginRun(received);
     }
   }

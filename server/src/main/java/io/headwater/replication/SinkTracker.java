@@ -10,8 +10,10 @@ import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.Probe;
 import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
@@ -27,6 +29,7 @@ import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -356,24 +359,32 @@ final class SinkTracker {
   }
 
   /**
-   * Returns whether the stream may start; otherwise the session has ended. Diverged data is no
-   * cause for a refusal, but a position that this source has assigned and no longer knows is one.
+   * Returns whether the stream may start. Otherwise {@code sender} has got the answer, or the
+   * session has ended. Diverged data is no cause for a refusal, unless it proves that this source
+   * has lost writes.
    */
-  boolean acceptHello(SinkMessage.Hello hello) {
+  boolean acceptHello(SinkMessage.Hello hello, Consumer<SourceMessage> sender) {
     lag.checkForLostData(hello.coverage().getCompletePosition(hello.position()));
     LossWindows.recordHello(context, name, hello);
-    if (checkPosition(hello.runId(), hello.position())) {
-      context.state().source.completeAddition(name);
-      answer = new Accepted();
-      return true;
+    boolean known = checkPosition(hello.runId(), hello.position());
+    if (record.aheadOfSource) {
+      refuseSession(
+          "it holds writes through position %s that this source has lost; promote it"
+              .formatted(hello.position()));
+      return false;
     }
-    refuseSession(
-        record.aheadOfSource
-            ? "it holds writes through position %s that this source has lost; promote it"
-                .formatted(hello.position())
-            : "this source has no record of its stream through position %s, from before `sink add`; back it up if it may hold the only copy of a write, and then run `sink reset`"
-                .formatted(hello.position()));
-    return false;
+    answer = new Accepted();
+    if (known) {
+      context.state().source.completeAddition(name);
+    } else {
+      History.Branch first = context.state().history.findFirstBranch(hello.position().epoch());
+      sender.accept(
+          new SourceMessage.UnknownPosition(
+              Version.max(
+                  record.getKnownPosition(hello.runId()),
+                  Objects.requireNonNull(first).getStart())));
+    }
+    return known;
   }
 
   void requestFullsync(CompletableFuture<FullsyncResult> result) {

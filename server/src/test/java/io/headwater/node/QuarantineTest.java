@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.headwater.config.Address;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -20,6 +21,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site c has served writes of site a that the forced promotion of site b lacks. */
 class QuarantineTest {
@@ -243,6 +246,53 @@ class QuarantineTest {
     assertThat(sites.readKeys("c", "{t}1", "{t}4")).containsExactly("lost", "lost");
   }
 
+  /**
+   * Site b lags too, so it cannot tell the source that its disks are old. The source starts a
+   * marker only if it waits for site c in vain.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readdedSinkQuarantinesWritesWhoseVersionsTheSourceHasAssignedAgain(boolean startsMarker) {
+    sites = new TakeoverScript("");
+    CoreDeployment deployment = sites.deployment;
+    sites.writeKeys("a", "changed=5");
+    sites.writeKeys("a", "kept=5");
+    sites.waitUntilStreaming("a");
+    sites.setSinkPaused("a", "b", true);
+    if (!startsMarker) {
+      sites.removeSink("a", "c");
+    }
+    sites.runForSeconds(5);
+    CoreDeployment.Host olderDisks = deployment.hosts.get("a-1").createCopy();
+    sites.cutSites("b");
+    if (!startsMarker) {
+      addSink();
+    }
+    sites.writeKeys("a", "changed=8");
+    sites.runForSeconds(10);
+    assertThat(sites.readKeys("c", "changed")).containsExactly("8");
+    deployment.network.healAll();
+    deployment.cutSite("c");
+    deployment.crashNode("a-1");
+    deployment.hosts.put("a-1", olderDisks);
+    deployment.startNode("a-1");
+    sites.runForSeconds(20);
+    if (startsMarker) {
+      sites.removeSink("a", "c");
+    }
+    sites.writeKeys("a", "newer=1");
+    sites.writeKeys("a", "newer=2");
+    sites.setSinkPaused("a", "b", false);
+    deployment.network.healAll();
+
+    addSink();
+    sites.waitUntilStreaming("a");
+
+    assertQuarantined("changed");
+    assertThat(sites.listGroups("c", LOST)).containsExactly("changed");
+    assertThat(sites.readKeys("c", "kept", "newer")).containsExactly("5", "2");
+  }
+
   /** Each of {@code transactions} has assignments that are separated by spaces. */
   private void loseLead(String replicationSettings, String... transactions) {
     sites = new TakeoverScript(replicationSettings);
@@ -254,6 +304,12 @@ class QuarantineTest {
       sites.writeKeys("a", transaction.split(" "));
     }
     sites.promoteIsolatedSite("b");
+  }
+
+  private void addSink() {
+    var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
   }
 
   private ApplyResult applyAtSink(boolean overwrite) {

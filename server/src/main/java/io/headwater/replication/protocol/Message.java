@@ -38,7 +38,8 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     PROBE,
     PROBE_REPLY,
     COPY_REQUEST,
-    COPY_REFUSAL
+    COPY_REFUSAL,
+    UNKNOWN_POSITION
   }
 
   void writeTo(ByteWriter writer);
@@ -57,6 +58,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case START ->
           new SourceMessage.Start(reader.readLong(), reader.readLong(), Version.readFrom(reader));
       case STREAM -> SourceMessage.Stream.readFrom(reader);
+      case UNKNOWN_POSITION -> new SourceMessage.UnknownPosition(Version.readFrom(reader));
       case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
       case CHECK -> SourceMessage.Check.readFrom(reader);
       case SKETCH -> SourceMessage.Sketch.readFrom(reader);

@@ -47,6 +47,18 @@ public sealed interface SourceMessage extends Message {
   }
 
   /**
+   * Replaces {@link Start} if the source has no record of sending the sink's changes after {@code
+   * knownThrough}, which is in the epoch of the sink's position. It may have assigned their
+   * versions again, so the sink moves them to a branch of their own, and ends the session.
+   */
+  record UnknownPosition(Version knownThrough) implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      knownThrough.writeTo(writer.writeEnum(Type.UNKNOWN_POSITION));
+    }
+  }
+
+  /**
    * Advances the stream by {@code changeCount} changes, which are the packet's statements apart
    * from those to keys that await repair. With no changes it is also the heartbeat.
    *

@@ -8,6 +8,8 @@ import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.protocol.SourceTime;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,35 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
             });
     state.coverage = coverage;
     state.history = tree;
+  }
+
+  /**
+   * Moves the changes of the epoch of {@code fork} that follow it to a new marker {@code branchId},
+   * which no source continues. The caller commits the state.
+   */
+  public void separateChanges(Version fork, int branchId) {
+    HistoryPosition forkPosition =
+        Objects.requireNonNullElse(state.history.findPosition(0, fork), HistoryPosition.ZERO);
+    var marker =
+        new History.Branch(
+            fork.epoch(), branchId, SlotGroupMap.createUniform(forkPosition), SourceTime.UNKNOWN);
+    state.groups =
+        SlotGroupMap.computeValues(
+            slotGroup -> {
+              GroupState group = state.groups.getValue(slotGroup);
+              Version version = getPosition(slotGroup).version();
+              return version.epoch() == fork.epoch() && version.isAfter(fork)
+                  ? new GroupState(
+                      new HistoryPosition(version, branchId),
+                      group.divergence(),
+                      group.inexact(),
+                      group.shownPosition(),
+                      group.tombstoneHorizon())
+                  : group;
+            });
+    state.history =
+        state.history.mergeHistory(
+            new History(state.history.createdMillis(), List.of(marker), List.of()));
   }
 
   /**

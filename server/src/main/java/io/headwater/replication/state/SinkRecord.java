@@ -116,8 +116,18 @@ public final class SinkRecord {
    * {@code runId}.
    */
   public boolean isKnownPosition(long runId, Version position) {
-    return !position.isAfter(streamPosition)
-        || runs.stream().anyMatch(run -> run.id == runId && !position.isAfter(run.end));
+    return !position.isAfter(getKnownPosition(runId));
+  }
+
+  /**
+   * Returns the last position that the sink can have received from this source in run {@code
+   * runId}.
+   */
+  public Version getKnownPosition(long runId) {
+    return runs.stream()
+        .filter(run -> run.id == runId)
+        .map(Run::end)
+        .reduce(streamPosition, Version::max);
   }
 
   /**
