@@ -39,6 +39,11 @@ public record SinkSettings(
     return epochOverride != null && epoch > epochOverride.minEpoch() ? epochOverride.resetId() : 0;
   }
 
+  /** Returns whether a {@code sink add --force} is in progress. */
+  public boolean isForcedAddition() {
+    return epochOverride != null && epochOverride.resetId() == 0;
+  }
+
   public SinkSettings withPaused(boolean value) {
     return new SinkSettings(name, value, epochOverride, approval, waitCause);
   }

@@ -133,6 +133,7 @@ final class LearnerAdmission {
             document ->
                 queries.collectReports(
                     needsNoConfirmation(document, learner)
+                            && isAdditionStored(document, learner, Map.of())
                         ? List.of()
                         : listOtherMembers(document, learner)))
         .thenCompose(
@@ -151,7 +152,16 @@ final class LearnerAdmission {
   private SiteMetadata recordAdmission(
       SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
     SiteMetadata merged = context.getRules().mergeReports(document, reports.values());
-    if (findRefusal(merged, learner, reports) != null) {
+    if (findSafetyRefusal(merged, learner, reports) != null) {
+      return merged;
+    }
+    String name = learner.site();
+    if (merged.membership().hasState(name, SiteMember.State.JOINING)) {
+      return merged.membership().isCommitted() || merged.getSinkSettings(name).isForcedAddition()
+          ? merged.withMembership(merged.membership().changeState(name, SiteMember.State.MEMBER))
+          : merged;
+    }
+    if (!isAdditionStored(merged, learner, reports)) {
       return merged;
     }
     // The operator has accepted what this learner has served, and nothing else.
@@ -167,6 +177,45 @@ final class LearnerAdmission {
   }
 
   private @Nullable WaitCause findRefusal(
+      SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
+    WaitCause refusal = findSafetyRefusal(document, learner, reports);
+    return refusal != null || isAdditionStored(document, learner, reports)
+        ? refusal
+        : new WaitCause(
+            "%s is a learner, and serves no reads until a majority of the other members has stored its addition"
+                .formatted(learner.site()),
+            null);
+  }
+
+  /**
+   * Returns whether every promotion will know that the learner is a member. Otherwise one that
+   * needs no force could lack what it has served.
+   */
+  private boolean isAdditionStored(
+      SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
+    SiteMembership membership = document.membership();
+    SiteMember member = membership.findSite(learner.site());
+    if (member == null || member.state() != SiteMember.State.MEMBER) {
+      return false;
+    }
+    List<String> others = listOtherMembers(document, learner);
+    long storedCount =
+        others.stream()
+            .map(reports::get)
+            .filter(
+                report ->
+                    report != null
+                        && report.isVoter()
+                        && report.getPromise() == document.epoch()
+                        && !member.changeRevision().isAfter(report.membership().revision()))
+            .count();
+    return !member.changeRevision().isAfter(membership.committedRevision())
+        || document.getSinkSettings(learner.site()).isForcedAddition()
+        || 2 * (storedCount + 1) > others.size() + 1;
+  }
+
+  /** Returns why the learner might serve older values than on its former disks, or null. */
+  private @Nullable WaitCause findSafetyRefusal(
       SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
     String name = learner.site();
     SiteMember member = document.membership().findSite(name);
@@ -193,7 +242,7 @@ final class LearnerAdmission {
       }
     }
     Approval approval = document.getSinkSettings(name).approval();
-    String forceCause = findForceCause(document, reports.values());
+    String forceCause = findForceCause(document, member, reports.values());
     if (forceCause != null && approval != Approval.FORCED_RESET) {
       return new WaitCause(
           "%s is a learner, and may have served values that the source lacks, because %s. To accept that, run `sink reset %1$s --yes --force` at the source"
@@ -239,12 +288,14 @@ final class LearnerAdmission {
 
   /** Returns why the other members' answers do not rule out a later source, or null if they do. */
   private static @Nullable String findForceCause(
-      SiteMetadata document, Collection<SiteReport> reports) {
+      SiteMetadata document, SiteMember member, Collection<SiteReport> reports) {
     List<String> learners = listOtherLearners(document, reports);
     if (!learners.isEmpty()) {
       return learners.getFirst() + " has lost its data too";
     }
+    // The learner's own addition may need its vote.
     return document.membership().hasPendingChange(document.epochs().sourceSinceEpoch())
+            && !document.membership().getLastChange().equals(member.changeRevision())
         ? "no majority has stored the last change of the members"
         : null;
   }

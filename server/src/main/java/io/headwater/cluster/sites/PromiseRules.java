@@ -100,6 +100,20 @@ public record PromiseRules(String localSite) {
         : document;
   }
 
+  /**
+   * Follows the source that has sent {@code report}, even if it is not one of this site's members.
+   */
+  SiteMetadata acceptForcedAddition(SiteMetadata document, SiteReport report) {
+    EpochRecord current = report.epochs().findRecord(report.getPromise());
+    return current != null
+            && report.epochs().isSource()
+            && report.getPromise() > document.epoch()
+            && document.epoch() != Epochs.NONE
+            && !report.epochs().isForeignTo(document.epochs())
+        ? document.promiseEpoch(current).withMembership(report.membership())
+        : document;
+  }
+
   /** A former source that was created again, and has had no write, has nothing to lose. */
   SiteMetadata abandonUnwrittenDeployment(
       SiteMetadata document, SiteReport report, PartitionSummary partitions) {

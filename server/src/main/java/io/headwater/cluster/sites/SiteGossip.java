@@ -35,10 +35,16 @@ public final class SiteGossip {
    *
    * @param sender the sender's own link addresses
    * @param resetId the reset that the sender has ordered for the recipient, or 0
+   * @param overridesEpoch whether an operator has ordered the recipient to follow the sender
    * @param synchronizedState whether the recipient's last report has the sender's promise and
    *     revision
    */
-  record Message(SiteEntry sender, SiteReport report, long resetId, boolean synchronizedState) {
+  record Message(
+      SiteEntry sender,
+      SiteReport report,
+      long resetId,
+      boolean overridesEpoch,
+      boolean synchronizedState) {
     Message {
       Objects.requireNonNull(sender, "sender is required");
       Objects.requireNonNull(report, "report is required");
@@ -108,6 +114,7 @@ public final class SiteGossip {
               sender,
               report,
               document.getSinkSettings(site).getResetId(document.epoch()),
+              document.getSinkSettings(site).isForcedAddition(),
               isSynchronized(document, site));
       TimedMessage previous = sentMessages.get(site);
       boolean due =
@@ -115,6 +122,7 @@ public final class SiteGossip {
               || !previous.message().report().equals(report)
               || !previous.message().sender().equals(sender)
               || previous.message().resetId() != message.resetId()
+              || previous.message().overridesEpoch() != message.overridesEpoch()
               || context.control().hasPassed(previous.expiryNanos());
       if (due && node.sendSiteMessage(site, () -> encodeMessage(message))) {
         Duration period = message.synchronizedState() ? PERIOD : RETRY_PERIOD;
@@ -146,6 +154,9 @@ public final class SiteGossip {
     for (TimedMessage received : receivedMessages.values()) {
       Message message = received.message();
       result = rules.acceptReset(result, message.report(), message.resetId());
+      if (message.overridesEpoch()) {
+        result = rules.acceptForcedAddition(result, message.report());
+      }
       result = rules.abandonUnwrittenDeployment(result, message.report(), partitions);
       result = mergeAddresses(rules.mergeReport(result, message.report()), message.sender());
     }

@@ -162,7 +162,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     }
     membership =
         membership.updateSite(site, member -> member.withIncarnation(report.incarnation()));
-    boolean forced = override != null && override.resetId() == 0;
+    boolean forced = document.getSinkSettings(site).isForcedAddition();
     if (exact && membership.hasState(site, State.JOINING) && (forced || membership.isCommitted())) {
       membership = membership.changeState(site, State.MEMBER);
     }
@@ -199,6 +199,15 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
           "%s has promised the higher epoch %s of %s, which is not a member. `sink add %1$s --force` makes it follow this source; it then lists the writes that only it holds as lost writes"
               .formatted(
                   report.site(), Epochs.formatEpoch(reported.promise()), reported.sourceSite()),
+          WaitCause.Command.SINK_ADD_FORCE);
+    }
+    if (reported.promise() < document.epoch()
+        && reported.promise() != Epochs.NONE
+        && !report.membership().acceptsSite(document.sourceSite(), document.membership())
+        && document.getSinkSettings(report.site()).epochOverride() == null) {
+      return new WaitCause(
+          "%s has removed %s from its members. `sink add %1$s --force` makes it follow this source; it then lists the writes that only it holds as lost writes"
+              .formatted(report.site(), document.sourceSite()),
           WaitCause.Command.SINK_ADD_FORCE);
     }
     return reported.promise() == document.epoch() ? report.voterState().waitCause() : null;

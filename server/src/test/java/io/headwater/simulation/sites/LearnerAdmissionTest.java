@@ -151,6 +151,34 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void addedSiteServesNothingUntilTheOtherSinkHasStoredItsAddition() {
+    sites.deployment.history.quorumOverridden = true;
+    sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
+    sites.wipeSite(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ false));
+    sites.runForSeconds(15);
+
+    assertLearner(sites.siteA, sites.siteC, null);
+
+    sites.deployment.network.healAll();
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+  }
+
+  @Test
+  void forcedAdditionOverridesASiteThatHasRemovedTheSource() {
+    sites.deployment.history.quorumOverridden = true;
+    sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
+    sites.forcePromotion(sites.siteC, 0);
+    sites.runCommand(sites.siteC, site -> site.getMembership().removeSink(sites.siteA.name, true));
+    sites.runCommand(sites.siteC, site -> addSink(site, sites.siteA, /* force= */ false));
+
+    sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ true));
+
+    sites.waitUntil(() -> sites.getSinkStatus(sites.siteA, sites.siteC).member());
+  }
+
+  @Test
   void removalWithoutAMajorityBlocksTheNextUnlessItIsForced() {
     sites.deployment.history.quorumOverridden = true;
     sites.isolateAllSites();
@@ -172,9 +200,13 @@ final class LearnerAdmissionTest {
   }
 
   private CompletableFuture<?> addSiteC(SiteOperations operations, boolean force) {
+    return addSink(operations, sites.siteC, force);
+  }
+
+  private static CompletableFuture<?> addSink(SiteOperations operations, Site sink, boolean force) {
     List<Address> addresses =
-        sites.siteC.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
-    return operations.getMembership().addSink(sites.siteC.name, addresses, force);
+        sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
+    return operations.getMembership().addSink(sink.name, addresses, force);
   }
 
   private void assertLearner(Site source, Site learner, Command expectedCommand) {
