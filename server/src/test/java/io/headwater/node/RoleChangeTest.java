@@ -307,7 +307,7 @@ class RoleChangeTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 3})
-  void resetOfARecreatedSourceReplacesItsWrites(long seed) {
+  void resetOfARecreatedSourceListsItsWrites(long seed) {
     var deployment = CoreDeployment.startThreeSites(seed);
     deployment.writeKey("a-1", "old");
     deployment.writeKey("a-1", "both");
@@ -327,7 +327,7 @@ class RoleChangeTest {
     deployment.waitUntilStreaming("b-1");
     assertThat(deployment.hasKey("a-1", "old")).isTrue();
     assertThat(deployment.hasKey("a-1", "new")).isFalse();
-    assertThat(listLostKeys(deployment, "a-1")).isEmpty();
+    assertThat(listLostKeys(deployment, "a-1")).containsExactlyInAnyOrder("new", "both");
   }
 
   /** Returns once a-1 is draining toward b, which cannot confirm the drain. */

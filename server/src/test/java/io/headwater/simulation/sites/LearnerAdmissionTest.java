@@ -171,6 +171,7 @@ final class LearnerAdmissionTest {
     sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
     sites.forcePromotion(sites.siteC, 0);
     sites.runCommand(sites.siteC, site -> site.getMembership().removeSink(sites.siteA.name, true));
+    sites.runCommand(sites.siteC, site -> site.getMembership().removeSink(sites.siteB.name, true));
     sites.runCommand(sites.siteC, site -> addSink(site, sites.siteA, /* force= */ false));
 
     sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ true));
