@@ -291,31 +291,32 @@ public final class ReadPipeline {
 
   private void runOperation(
       Operation operation,
-      CostClass lane,
+      CostClass costClass,
       Overlay overlay,
       int initialAccessNumber,
       Consumer<Operation> onExecuted) {
     boolean snapshotRequired = operation.getKeys().size() > 1 || operation.containsScript();
     Outcome outcome =
-        executeOperation(operation, lane, null, overlay, initialAccessNumber, snapshotRequired);
+        executeOperation(
+            operation, costClass, null, overlay, initialAccessNumber, snapshotRequired);
     if (outcome == Outcome.SNAPSHOT_REQUIRED) {
-      outcome = executeOperation(operation, lane, null, overlay, initialAccessNumber, true);
+      outcome = executeOperation(operation, costClass, null, overlay, initialAccessNumber, true);
     }
     switch (outcome) {
       case TOO_SLOW, TOO_LARGE -> {
         boolean tooSlow = outcome == Outcome.TOO_SLOW;
-        CostClass nextLane =
-            tooSlow && lane == CostClass.READ_POOL && operation.containsScript()
+        CostClass nextClass =
+            tooSlow && costClass == CostClass.READ_POOL && operation.containsScript()
                 ? CostClass.SCRIPT
-                : lane.selectNextLane(tooSlow);
+                : costClass.selectNextClass(tooSlow);
         ReplicaContext context = replica.getContext();
         context
             .permits()
-            .getLanePermits(nextLane)
+            .getClassPermits(nextClass)
             .reads()
             .submitRead(
                 context.readExecutor(),
-                () -> runOperation(operation, nextLane, overlay, initialAccessNumber, onExecuted));
+                () -> runOperation(operation, nextClass, overlay, initialAccessNumber, onExecuted));
       }
       case SUCCEEDED -> onExecuted.accept(operation);
       case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
@@ -327,7 +328,7 @@ public final class ReadPipeline {
 
   private Outcome executeOperation(
       Operation operation,
-      CostClass lane,
+      CostClass costClass,
       byte @Nullable [] cachedRecord,
       Overlay overlay,
       int initialAccessNumber,
@@ -357,15 +358,17 @@ public final class ReadPipeline {
               state,
               snapshot != null,
               replica.getContext().clock().getWallTimeMillis(),
-              lane.isTimeSliced(operation));
-      lane.runRequest(() -> operation.execute(keyspace));
+              costClass.isTimeSliced(operation));
+      costClass.runRequest(() -> operation.execute(keyspace));
       if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }
       if (snapshot == null
           && (!initialFilter.passesRead(
                   operation.getKeys(),
-                  lane == CostClass.EVENT_LOOP ? store::findCachedMetadata : store::getMetadata)
+                  costClass == CostClass.EVENT_LOOP
+                      ? store::findCachedMetadata
+                      : store::getMetadata)
               || hasFilterChanged(initialFilter))) {
         return Outcome.SNAPSHOT_REQUIRED;
       }

@@ -1,7 +1,9 @@
 package io.headwater.partition.repair;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
 import io.headwater.partition.log.DivergedKey;
 import io.headwater.partition.log.DivergenceHook;
 import io.headwater.partition.log.DivergenceState;
@@ -29,7 +31,8 @@ public final class Quarantine {
 
   /** Returns whether {@code key} is quarantined in the evaluated state. */
   public static boolean containsKey(PartitionLeader leader, Key key) {
-    return containsKey(leader.getPendingState()::findRow, leader.getPendingState().getState(), key);
+    PendingState pending = leader.getPendingState();
+    return containsKey(pending::findRow, pending.getState(), key);
   }
 
   /** Returns whether {@code key} is quarantined in {@code view}, which has {@code state}. */
@@ -59,34 +62,34 @@ public final class Quarantine {
 
   /** Ends the quarantine of the listed {@code key}, if it has one, with the leader's entry. */
   public static void releaseKey(PartitionLeader leader, Key key) {
-    if (hasRow(leader.getPendingState()::findRow, leader.getPendingState().getState(), key)) {
+    PendingState pending = leader.getPendingState();
+    if (hasRow(pending::findRow, pending.getState(), key)) {
       changeRow(leader, key, null);
     }
   }
 
   /** Ends every quarantine with the leader's entry, and lists no further key of past repairs. */
   public static void releaseAllKeys(PartitionLeader leader) {
-    DivergenceState divergence = leader.getPendingState().getState().divergence();
+    PendingState pending = leader.getPendingState();
+    EntryBuilder entry = leader.getEntryBuilder();
+    DivergenceState divergence = pending.getState().divergence();
     HashOrderedRows.deleteGroups(leader, Table.DIVERGED_KEYS, divergence.listingGroups());
     if (divergence.quarantinedKeyCounts().getNonzeroGroups() != SlotGroups.NONE) {
-      leader.getEntryBuilder().deleteRows(Table.QUARANTINED_KEYS, NO_BYTES, new byte[] {-1});
+      entry.deleteRows(Table.QUARANTINED_KEYS, NO_BYTES, new byte[] {-1});
     }
-    leader
-        .getEntryBuilder()
-        .setState(
-            leader
-                .getPendingState()
-                .getState()
-                .withDivergence(
-                    divergence
-                        .removeGroups(divergence.listingGroups())
-                        .withQuarantinedKeyCounts(GroupCounts.ZERO)));
+    entry.setState(
+        pending
+            .getState()
+            .withDivergence(
+                divergence
+                    .removeGroups(divergence.listingGroups())
+                    .withQuarantinedKeyCounts(GroupCounts.ZERO)));
   }
 
   /** Returns false if {@code key} is quarantined already. */
   static boolean addKey(PartitionLeader leader, Key key) {
-    boolean added =
-        !hasRow(leader.getPendingState()::findRow, leader.getPendingState().getState(), key);
+    PendingState pending = leader.getPendingState();
+    boolean added = !hasRow(pending::findRow, pending.getState(), key);
     if (added) {
       changeRow(leader, key, NO_BYTES);
     }
@@ -111,17 +114,13 @@ public final class Quarantine {
   }
 
   private static void changeRow(PartitionLeader leader, Key key, byte @Nullable [] value) {
-    leader.getEntryBuilder().changeRow(Table.QUARANTINED_KEYS, encodeRowKey(key), value);
-    DivergenceState divergence = leader.getPendingState().getState().divergence();
+    PendingState pending = leader.getPendingState();
+    EntryBuilder entry = leader.getEntryBuilder();
+    entry.changeRow(Table.QUARANTINED_KEYS, encodeRowKey(key), value);
+    DivergenceState divergence = pending.getState().divergence();
     GroupCounts counts =
         divergence.quarantinedKeyCounts().addCount(key.getSlotGroup(), value == null ? -1 : 1);
-    leader
-        .getEntryBuilder()
-        .setState(
-            leader
-                .getPendingState()
-                .getState()
-                .withDivergence(divergence.withQuarantinedKeyCounts(counts)));
+    entry.setState(pending.getState().withDivergence(divergence.withQuarantinedKeyCounts(counts)));
   }
 
   private static byte[] encodeRowKey(Key key) {

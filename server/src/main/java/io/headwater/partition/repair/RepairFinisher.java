@@ -1,7 +1,9 @@
 package io.headwater.partition.repair;
 
+import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
 import io.headwater.partition.log.Change;
 import io.headwater.partition.log.DivergedKey;
 import io.headwater.partition.log.DivergenceHook;
@@ -39,6 +41,8 @@ public final class RepairFinisher {
   private record Cursor(Table table, int group, @Nullable Key lastKey) {}
 
   private final PartitionLeader leader;
+  private final PendingState pending;
+  private final EntryBuilder entry;
   private final DivergenceHook hook;
   private final Consumer<Runnable> committer;
   private final EntryReservation memory;
@@ -50,6 +54,8 @@ public final class RepairFinisher {
   /** {@code committer} commits the entry, with the state that {@code hook} has changed. */
   public RepairFinisher(PartitionLeader leader, DivergenceHook hook, Consumer<Runnable> committer) {
     this.leader = leader;
+    this.pending = leader.getPendingState();
+    this.entry = leader.getEntryBuilder();
     this.hook = hook;
     this.committer = committer;
     this.memory = new EntryReservation(leader, this::useMemoryGrant);
@@ -78,7 +84,7 @@ public final class RepairFinisher {
 
   /** A group's rows are complete once the entry that ended its repair is applied. */
   private @Nullable Cursor findCursor() {
-    PartitionState evaluated = leader.getPendingState().getState();
+    PartitionState evaluated = pending.getState();
     PartitionState applied = leader.getReplica().getAppliedState();
     Cursor rollback =
         findCursor(
@@ -124,7 +130,7 @@ public final class RepairFinisher {
     }
     boolean listing = start.table == Table.DIVERGED_KEYS;
     if (!rows.isEmpty()) {
-      leader.getPendingState().prefetchKeys(new KeyReads(List.copyOf(rows.keySet()), List.of()));
+      pending.prefetchKeys(new KeyReads(List.copyOf(rows.keySet()), List.of()));
       rows.forEach(listing ? this::listDivergedKey : this::restoreKey);
       HashOrderedRows.deleteKeys(leader, start.table, rows.firstKey(), rows.lastKey());
     }
@@ -132,14 +138,12 @@ public final class RepairFinisher {
       lastKeys.put(start.table, rows.lastKey());
     } else {
       lastKeys.remove(start.table);
-      PartitionState state = leader.getPendingState().getState();
+      PartitionState state = pending.getState();
       long group = SlotGroups.createMask(start.group);
-      leader
-          .getEntryBuilder()
-          .setState(
-              listing
-                  ? state.withDivergence(state.divergence().removeGroups(group))
-                  : state.withUndo(state.undo().removeGroups(group)));
+      entry.setState(
+          listing
+              ? state.withDivergence(state.divergence().removeGroups(group))
+              : state.withUndo(state.undo().removeGroups(group)));
     }
     commitEntry();
     memory.cancelReservation();
@@ -150,33 +154,29 @@ public final class RepairFinisher {
     KeyMetadata restored =
         table == Table.DIVERGED_KEYS
             ? null
-            : leader.getPendingState().getState().undo().table().decodeRow(value).metadata();
+            : pending.getState().undo().table().decodeRow(value).metadata();
     return (long) key.getBytes().length
-        + leader.getPendingState().getRecordBytes(key)
+        + pending.getRecordBytes(key)
         + (restored == null ? value.length : restored.recordBytes());
   }
 
   private void restoreKey(Key key, byte[] value) {
-    UndoTable table = leader.getPendingState().getState().undo().table();
+    UndoTable table = pending.getState().undo().table();
     UndoRow row = table.decodeRow(value);
-    KeyState current = leader.getPendingState().getKeyState(key);
+    KeyState current = pending.getKeyState(key);
     KeyMetadata replaced = current == null ? null : current.metadata();
     KeyState restored = row.computeState(key, current);
     if (restored != null) {
       if (table == UndoTable.STAGED_CHANGES) {
         listKey(key, current, restored, hook.classifyChange(key, current, restored));
       }
-      leader
-          .getEntryBuilder()
-          .changeKey(
-              key, boundLastTransaction(restored, replaced), row.delta() ? row.payload() : null);
+      entry.changeKey(
+          key, boundLastTransaction(restored, replaced), row.delta() ? row.payload() : null);
     } else if (current != null) {
-      leader.getEntryBuilder().changeKey(key, null, null);
+      entry.changeKey(key, null, null);
     }
-    PartitionState state = leader.getPendingState().getState();
-    leader
-        .getEntryBuilder()
-        .setState(state.withUndo(state.undo().restoreKey(key, replaced, row.metadata())));
+    PartitionState state = pending.getState();
+    entry.setState(state.withUndo(state.undo().restoreKey(key, replaced, row.metadata())));
   }
 
   /** Returns {@code restored} with the lowest upper bound that a {@link Change} can express. */
@@ -198,7 +198,7 @@ public final class RepairFinisher {
 
   private void listDivergedKey(Key key, byte[] value) {
     DivergedKey row = DivergedKey.decodeRow(value);
-    listKey(key, row.replaced(), leader.getPendingState().getKeyState(key), row.verdict());
+    listKey(key, row.replaced(), pending.getKeyState(key), row.verdict());
   }
 
   private void listKey(

@@ -2,6 +2,7 @@ package io.headwater.partition.repair;
 
 import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
 import io.headwater.partition.log.DivergedKey;
 import io.headwater.partition.log.DivergenceHook;
 import io.headwater.partition.log.DivergenceHook.Verdict;
@@ -36,13 +37,12 @@ public final class UndoLog {
       KeyState next,
       byte @Nullable [] delta,
       DivergenceHook hook) {
-    PartitionState state = leader.getPendingState().getState();
+    PendingState pending = leader.getPendingState();
+    EntryBuilder entry = leader.getEntryBuilder();
+    PartitionState state = pending.getState();
     long group = SlotGroups.createMask(key.getSlotGroup());
     requireStableGroups(leader, group & ~state.undo().groups(), group);
-    KeyState current =
-        leader.getPendingState().getKeyMetadata(key) == null
-            ? null
-            : leader.getPendingState().getKeyState(key);
+    KeyState current = pending.getKeyMetadata(key) == null ? null : pending.getKeyState(key);
     UndoRow row = findRow(leader, key, current);
     KeyState published = row == null ? current : row.computeState(key, current);
     // A group that is being listed was published in this history, so it cannot diverge from it.
@@ -50,33 +50,27 @@ public final class UndoLog {
         SlotGroups.containsKey(state.divergence().listingGroups(), key)
             ? Verdict.NONE
             : hook.classifyChange(key, published, next);
-    long startBytes = leader.getEntryBuilder().getEntryBytes();
+    long startBytes = entry.getEntryBytes();
     byte[] rowKey = HashOrderedRows.encodeRowKey(key);
     boolean verdictChanged = verdict != (row == null ? Verdict.NONE : row.verdict());
     if (verdictChanged) {
-      leader
-          .getEntryBuilder()
-          .changeRow(
-              Table.DIVERGED_KEYS,
-              rowKey,
-              verdict == Verdict.NONE ? null : new DivergedKey(verdict, published).encodeRow());
+      entry.changeRow(
+          Table.DIVERGED_KEYS,
+          rowKey,
+          verdict == Verdict.NONE ? null : new DivergedKey(verdict, published).encodeRow());
       state = state.withDivergence(state.divergence().addKey(key, verdict));
     }
     if (row == null || row.delta() || verdictChanged) {
-      leader
-          .getEntryBuilder()
-          .changeRow(
-              Table.UNDO_ROWS, rowKey, UndoRow.createRow(published, next, verdict).encodeRow());
+      entry.changeRow(
+          Table.UNDO_ROWS, rowKey, UndoRow.createRow(published, next, verdict).encodeRow());
     }
-    long rowBytes = leader.getEntryBuilder().getEntryBytes() - startBytes;
-    leader
-        .getEntryBuilder()
-        .setState(
-            state.withUndo(
-                state
-                    .undo()
-                    .addChange(key, current == null ? null : current.metadata(), next.metadata())));
-    leader.getEntryBuilder().changeKey(key, next, delta);
+    long rowBytes = entry.getEntryBytes() - startBytes;
+    entry.setState(
+        state.withUndo(
+            state
+                .undo()
+                .addChange(key, current == null ? null : current.metadata(), next.metadata())));
+    entry.changeKey(key, next, delta);
     return rowBytes;
   }
 
@@ -130,12 +124,10 @@ public final class UndoLog {
 
   private static @Nullable UndoRow findRow(
       PartitionLeader leader, Key key, @Nullable KeyState current) {
+    PendingState pending = leader.getPendingState();
     byte[] value =
-        leader
-                .getPendingState()
-                .getState()
-                .mayHaveUndoRow(key, current == null ? null : current.metadata())
-            ? leader.getPendingState().findRow(Table.UNDO_ROWS, HashOrderedRows.encodeRowKey(key))
+        pending.getState().mayHaveUndoRow(key, current == null ? null : current.metadata())
+            ? pending.findRow(Table.UNDO_ROWS, HashOrderedRows.encodeRowKey(key))
             : null;
     return value == null ? null : UndoRow.decodeRow(value);
   }

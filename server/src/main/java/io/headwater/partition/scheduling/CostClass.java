@@ -7,8 +7,8 @@ import io.headwater.runtime.LargeAllocations;
 
 /**
  * The limits on work and memory under which an operation runs. One that exceeds them is abandoned
- * and repeated in a later lane. Each lane has its own queue, so an operation waits only for those
- * of a similar cost.
+ * and repeated in a later cost class. Each cost class has its own queue, so an operation waits only
+ * for those of a similar cost.
  */
 public enum CostClass {
   EVENT_LOOP,
@@ -51,8 +51,10 @@ public enum CostClass {
     return (this == READ_POOL || this == LARGE) && operation.containsScript();
   }
 
-  /** Returns the lane for an operation that has exceeded the limit on work, or else on memory. */
-  public CostClass selectNextLane(boolean workExceeded) {
+  /**
+   * Returns the cost class for an operation that has exceeded the limit on work, or else on memory.
+   */
+  public CostClass selectNextClass(boolean workExceeded) {
     if (workExceeded) {
       return SLOW;
     }

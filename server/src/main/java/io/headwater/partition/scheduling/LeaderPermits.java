@@ -5,28 +5,28 @@ public final class LeaderPermits {
   public final LeaderPermit expiryBacklog = new LeaderPermit();
   public final LeaderPermit purgeBacklog = new LeaderPermit();
 
-  /** A lane runs one write at a time, beside its reads. */
-  public record LanePermits(LargeReads reads, LeaderPermit write) {
-    LanePermits(int maxReadCount) {
+  /** A cost class runs one write at a time, beside its reads. */
+  public record ClassPermits(LargeReads reads, LeaderPermit write) {
+    ClassPermits(int maxReadCount) {
       this(new LargeReads(maxReadCount), new LeaderPermit());
     }
   }
 
-  // The lanes without a limit on work occupy at most seven eighths of the read pool.
+  // The cost classes without a limit on work occupy at most seven eighths of the read pool.
   private final int coreCount = Runtime.getRuntime().availableProcessors();
-  private final LanePermits large = new LanePermits(4);
-  private final LanePermits script = new LanePermits(Math.clamp(coreCount, 2, 16));
-  private final LanePermits slow = new LanePermits(Math.clamp(coreCount, 2, 32));
-  private final LanePermits unlimited = new LanePermits(Math.clamp(coreCount / 2, 1, 4));
+  private final ClassPermits large = new ClassPermits(4);
+  private final ClassPermits script = new ClassPermits(Math.clamp(coreCount, 2, 16));
+  private final ClassPermits slow = new ClassPermits(Math.clamp(coreCount, 2, 32));
+  private final ClassPermits unlimited = new ClassPermits(Math.clamp(coreCount / 2, 1, 4));
 
-  public LanePermits getLanePermits(CostClass lane) {
-    return switch (lane) {
+  public ClassPermits getClassPermits(CostClass costClass) {
+    return switch (costClass) {
       case LARGE -> large;
       case SCRIPT -> script;
       case SLOW -> slow;
       case UNLIMITED -> unlimited;
       case EVENT_LOOP, READ_POOL ->
-          throw new IllegalArgumentException("lane=" + lane + " has no permits");
+          throw new IllegalArgumentException("costClass=" + costClass + " has no permits");
     };
   }
 }

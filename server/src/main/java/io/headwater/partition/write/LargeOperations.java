@@ -34,12 +34,14 @@ final class LargeOperations {
 
   private record Result(@Nullable WriteKeyspace keyspace) implements Outcome {}
 
-  private record LimitExceeded(CostClass nextLane) implements Outcome {}
+  private record LimitExceeded(CostClass nextClass) implements Outcome {}
 
-  /** An operation from its request for the permit of its lane to the release of its result. */
+  /**
+   * An operation from its request for the permit of its cost class to the release of its result.
+   */
   private static final class Execution {
     final Operation operation;
-    final CostClass lane;
+    final CostClass costClass;
     boolean running;
     @Nullable OptimisticReads reads;
     @Nullable Result result;
@@ -47,26 +49,26 @@ final class LargeOperations {
     /** Whether expiries in its slot wait, so that they cannot outdate its result again. */
     boolean repeated;
 
-    Execution(Operation operation, CostClass lane) {
+    Execution(Operation operation, CostClass costClass) {
       this.operation = operation;
-      this.lane = lane;
+      this.costClass = costClass;
     }
   }
 
   private final PartitionLeader leader;
   private final Consumer<List<Operation>> resumeOperations;
 
-  /** At most one per lane. */
+  /** At most one per cost class. */
   private final List<Execution> executions = new ArrayList<>();
 
-  /** The operations that wait for a lane or a slot, in order of arrival. */
+  /** The operations that wait for a cost class or a slot, in order of arrival. */
   private final List<Operation> deferred = new ArrayList<>();
 
   /** See {@link #suspendOperation}. */
   private final List<Operation> suspended = new ArrayList<>();
 
   private final BitSet blockedSlots = new BitSet();
-  private final Map<Operation, CostClass> requiredLanes = new WeakHashMap<>();
+  private final Map<Operation, CostClass> requiredClasses = new WeakHashMap<>();
   private boolean aborted;
 
   /** {@code resumeOperations} gets the deferred operations back whenever an execution ends. */
@@ -83,7 +85,8 @@ final class LargeOperations {
   /** Returns whether the partition's scheduler reads the keys of {@code operation} in its turn. */
   boolean needsKeyReads(Operation operation) {
     return !exceedsKeyLimit(operation)
-        && (hasResult(operation) || (findRequiredLane(operation) == null && !isBlocked(operation)));
+        && (hasResult(operation)
+            || (findRequiredClass(operation) == null && !isBlocked(operation)));
   }
 
   boolean isIdle() {
@@ -107,18 +110,18 @@ final class LargeOperations {
       deferOperation(operation);
       return true;
     }
-    CostClass lane = selectLane(operation);
-    if (lane != null) {
-      requiredLanes.put(operation, lane);
-      enterLane(operation, lane);
+    CostClass costClass = selectCostClass(operation);
+    if (costClass != null) {
+      requiredClasses.put(operation, costClass);
+      enterCostClass(operation, costClass);
     }
-    return lane != null;
+    return costClass != null;
   }
 
   /** Takes {@code operation}, which has outlasted its time slice. */
   void deferSlowOperation(Operation operation) {
-    requiredLanes.put(operation, CostClass.SLOW);
-    enterLane(operation, CostClass.SLOW);
+    requiredClasses.put(operation, CostClass.SLOW);
+    enterCostClass(operation, CostClass.SLOW);
   }
 
   /**
@@ -187,12 +190,12 @@ final class LargeOperations {
     return null;
   }
 
-  private void enterLane(Operation operation, CostClass lane) {
-    if (executions.stream().anyMatch(execution -> execution.lane == lane)) {
+  private void enterCostClass(Operation operation, CostClass costClass) {
+    if (executions.stream().anyMatch(execution -> execution.costClass == costClass)) {
       deferOperation(operation);
     } else {
       operation.onDeferred();
-      executions.add(new Execution(operation, lane));
+      executions.add(new Execution(operation, costClass));
       requestPermit(executions.getLast());
     }
   }
@@ -225,7 +228,7 @@ final class LargeOperations {
   }
 
   private LeaderPermit getPermit(Execution execution) {
-    return leader.getReplica().getContext().permits().getLanePermits(execution.lane).write();
+    return leader.getReplica().getContext().permits().getClassPermits(execution.costClass).write();
   }
 
   private void blockSlots(Operation operation) {
@@ -239,17 +242,17 @@ final class LargeOperations {
             .anyMatch(key -> blockedSlots.get(Slots.computeSlot(key.getBytes())));
   }
 
-  /** Returns the lane that {@code operation} needs whatever its records are, or null. */
-  private @Nullable CostClass findRequiredLane(Operation operation) {
-    CostClass lane = requiredLanes.isEmpty() ? null : requiredLanes.get(operation);
-    return lane == null && exceedsKeyLimit(operation) ? CostClass.SLOW : lane;
+  /** Returns the cost class that {@code operation} needs whatever its records are, or null. */
+  private @Nullable CostClass findRequiredClass(Operation operation) {
+    CostClass costClass = requiredClasses.isEmpty() ? null : requiredClasses.get(operation);
+    return costClass == null && exceedsKeyLimit(operation) ? CostClass.SLOW : costClass;
   }
 
   /** Returns null if {@code operation} may run on the partition's scheduler. */
-  private @Nullable CostClass selectLane(Operation operation) {
-    CostClass requiredLane = findRequiredLane(operation);
-    if (requiredLane != null || !operation.readsRecords()) {
-      return requiredLane;
+  private @Nullable CostClass selectCostClass(Operation operation) {
+    CostClass requiredClass = findRequiredClass(operation);
+    if (requiredClass != null || !operation.readsRecords()) {
+      return requiredClass;
     }
     long inputBytes = operation.getArgumentBytes();
     for (Key key : operation.getKeys()) {
@@ -273,20 +276,21 @@ final class LargeOperations {
         .readExecutor()
         .execute(
             () -> {
-              Outcome outcome = executeOperation(execution.operation, execution.lane, reads);
+              Outcome outcome = executeOperation(execution.operation, execution.costClass, reads);
               replica.getScheduler().execute(() -> finishExecution(execution, outcome));
             });
   }
 
-  private Outcome executeOperation(Operation operation, CostClass lane, OptimisticReads reads) {
+  private Outcome executeOperation(
+      Operation operation, CostClass costClass, OptimisticReads reads) {
     var keyspace =
         new WriteKeyspace(
             leader,
             reads,
             leader.getReplica().getContext().clock().getWallTimeMillis(),
-            lane.isTimeSliced(operation));
+            costClass.isTimeSliced(operation));
     try {
-      lane.runRequest(
+      costClass.runRequest(
           () -> {
             operation.execute(keyspace);
             if (keyspace.checkLimits() == null) {
@@ -297,7 +301,7 @@ final class LargeOperations {
           });
       return new Result(keyspace);
     } catch (TimeSliceException | LargeAllocations.RefusedException cause) {
-      return new LimitExceeded(lane.selectNextLane(cause instanceof TimeSliceException));
+      return new LimitExceeded(costClass.selectNextClass(cause instanceof TimeSliceException));
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.
       return new Result(null);
@@ -312,8 +316,8 @@ final class LargeOperations {
     }
     switch (outcome) {
       case Result result -> execution.result = result;
-      case LimitExceeded(CostClass nextLane) -> {
-        requiredLanes.put(execution.operation, nextLane);
+      case LimitExceeded(CostClass nextClass) -> {
+        requiredClasses.put(execution.operation, nextClass);
         removeExecution(execution);
       }
     }

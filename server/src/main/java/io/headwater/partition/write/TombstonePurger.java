@@ -1,6 +1,8 @@
 package io.headwater.partition.write;
 
+import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
 import io.headwater.partition.scheduling.LeaderPermit;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -72,6 +74,8 @@ public final class TombstonePurger {
   }
 
   private final PartitionLeader leader;
+  private final PendingState pending;
+  private final EntryBuilder entry;
   private final LongSupplier maxBytes;
   private final LeaderPermit permit;
   private boolean committing;
@@ -79,6 +83,8 @@ public final class TombstonePurger {
 
   public TombstonePurger(PartitionLeader leader, LongSupplier maxBytes) {
     this.leader = leader;
+    this.pending = leader.getPendingState();
+    this.entry = leader.getEntryBuilder();
     this.maxBytes = maxBytes;
     this.nextPurgeNanos = getNanoTime();
     this.permit = leader.getReplica().getContext().permits().purgeBacklog;
@@ -121,24 +127,20 @@ public final class TombstonePurger {
       permit.releasePermit(leader.getScheduler());
       return;
     }
-    leader.getPendingState().prefetchKeys(new KeyReads(List.of(), keys));
+    pending.prefetchKeys(new KeyReads(List.of(), keys));
     for (Key key : keys) {
-      KeyMetadata current = leader.getPendingState().getKeyMetadata(key);
+      KeyMetadata current = pending.getKeyMetadata(key);
       if (current != null && current.isTombstone() && batch.isPurgeable(current.version())) {
-        leader.getEntryBuilder().changeKey(key, null, null);
-        leader
-            .getEntryBuilder()
-            .setState(leader.getPendingState().getState().withPurgedThrough(current.version()));
+        entry.changeKey(key, null, null);
+        entry.setState(pending.getState().withPurgedThrough(current.version()));
       }
     }
     committing = true;
-    leader
-        .getEntryBuilder()
-        .commitEntry(
-            () -> {
-              committing = false;
-              permit.releasePermit(leader.getScheduler());
-            });
+    entry.commitEntry(
+        () -> {
+          committing = false;
+          permit.releasePermit(leader.getScheduler());
+        });
   }
 
   private long getNanoTime() {

@@ -6,6 +6,7 @@ import static io.headwater.partition.PartitionHarness.decodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.headwater.command.StagedKeyspace;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.WorkMeter;
@@ -14,6 +15,7 @@ import io.headwater.partition.PartitionHarness.Node;
 import io.headwater.partition.TestOperation;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.storage.Table;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,6 +153,66 @@ class WritePipelineTest {
     assertThat(partition.awaitOutcome(read)).isEqualTo(Failure.NOT_LEADER);
     assertThat(partition.awaitOutcome(laterWrite)).isEqualTo(Failure.NOT_LEADER);
     assertThat(laterWrite.getRunCount()).isZero();
+  }
+
+  @Test
+  void observerAddsToTheEntryOfTheWrites() {
+    List<Key> confirmedKeys = new ArrayList<>();
+    byte[] rowKey = {1};
+    partition.writeObserver =
+        writes -> {
+          confirmedKeys.addAll(writes.getConfirmedKeys());
+          assertThat(writes.beginsFlush()).isTrue();
+          leader.leader.getEntryBuilder().changeRow(Table.MISSED_REMOVALS, rowKey, new byte[] {2});
+        };
+    Key absentKey = createKey("{slot}absent");
+
+    leader.submitWrite(
+        List.of(KEY, absentKey),
+        keyspace -> {
+          keyspace.recordFlush();
+          keyspace.putRecord(KEY, createRecord("x"));
+          keyspace.deleteRecord(absentKey);
+        });
+
+    Node follower = partition.listFollowers().getFirst();
+    partition.waitUntil(() -> follower.getAppliedSequence() == 1);
+    assertThat(confirmedKeys).containsExactly(absentKey);
+    assertThat(follower.replica.getStore().findRow(Table.MISSED_REMOVALS, rowKey))
+        .containsExactly(2);
+  }
+
+  @Test
+  void onlyCommittedSavepointsTakeEffect() {
+    Key abandonedKey = createKey("{slot}abandoned");
+    Key transientKey = createKey("{slot}transient");
+
+    TestOperation write =
+        leader.submitWrite(
+            List.of(KEY, abandonedKey, transientKey),
+            keyspace -> {
+              var outer = new StagedKeyspace(keyspace);
+              new StagedKeyspace(outer).putRecord(abandonedKey, createRecord("x"));
+              var inner = new StagedKeyspace(outer);
+              inner.putRecord(KEY, createRecord("longer"));
+              inner.putRecord(KEY, createRecord("x"));
+              inner.putRecord(transientKey, createRecord("x"));
+              inner.deleteRecord(transientKey);
+              inner.commitChanges();
+              assertThat(keyspace.hasRecord(KEY)).isFalse();
+              assertThat(outer.getChangedBytes())
+                  .isEqualTo(
+                      (long) KEY.getBytes().length
+                          + transientKey.getBytes().length
+                          + createRecord("x").length);
+              outer.commitChanges();
+            });
+
+    partition.awaitSuccess(write);
+    assertThat(leader.readValue(KEY)).isEqualTo("x");
+    assertThat(leader.readValue(abandonedKey)).isNull();
+    // The transient key has a tombstone, which a WATCH of it sees.
+    assertThat(write.getPosition().sequence()).isEqualTo(2);
   }
 
   /** Bug 25. The count includes the simulated network and disks of all three replicas. */
