@@ -28,7 +28,9 @@ final class AvailableSource {
 
   void checkAttempt(PartitionLog log) {
     long nowNanos = deployment.simulator.getNanoTime();
+    // A source on older disks stops once a sink contradicts it.
     if (!log.isSource()
+        || (log.site.rollbackNanos >= 0 && log.state.isLearner())
         || log.site.activeFaultCount > 0
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())

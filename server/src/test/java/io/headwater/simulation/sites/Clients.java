@@ -206,9 +206,9 @@ final class Clients {
   }
 
   private void checkAgainstHistory(ClientOperation operation) {
+    NoAnswerWithoutData.checkAnswer(operation, deployment.log);
     history.durability.checkResult(operation, operation.completedNanos);
     if (operation.succeeded) {
-      NoAnswerWithoutData.checkAnswer(operation, deployment.log);
       history.transactions.checkRead(operation);
       deployment.log.countEvent(operation.kind == Kind.READ ? "reads" : "writes");
       if (operation.kind != Kind.READ) {

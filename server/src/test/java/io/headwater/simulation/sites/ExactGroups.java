@@ -66,6 +66,7 @@ final class ExactGroups {
         || log.appliedIndex < before.getIndex()
         || before.getRole() != after.getRole()
         || before.isServing() != after.isServing()
+        || before.getUnpublishedGroups() != after.getUnpublishedGroups()
         || before.mayRefuseKeys()
         || after.mayRefuseKeys()) {
       return null;

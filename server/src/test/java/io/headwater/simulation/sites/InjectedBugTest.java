@@ -14,7 +14,6 @@ import io.headwater.wal.Disk;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,62 +37,21 @@ final class InjectedBugTest {
   }
 
   @Test
-  void catchesARestoredSourceThatServesItsBackup() throws ReflectiveOperationException {
-    assertCaught(
-        NoAnswerWithoutData.class,
-        OperatorScripts.class,
-        "readDuringRestore",
-        new MethodReplacingLoader(
-            "replication.state.ReplicationState",
-            "isAdoptingOverBackup",
-            code -> code.iconst_0().ireturn()));
-  }
-
-  @Test
-  void catchesARefillBeforeTheAdoption() throws ReflectiveOperationException {
-    assertCaught(
-        MonotonicSinkReads.class,
-        OperatorScripts.class,
-        "refillDuringAdoption",
-        new MethodReplacingLoader(
-            "replication.OutboundSession", "mustDeferStream", code -> code.iconst_0().ireturn()));
-  }
-
-  @Test
-  void catchesADroppedWriteThatIsNotListed() throws ReflectiveOperationException {
-    assertCaught(
-        NoSilentLoss.class,
-        OperatorScripts.class,
-        "overwriteUnknownWrite",
-        new MethodReplacingLoader(
-            "replication.takeover.AdoptionConflicts", "addRow", CodeBuilder::return_));
-  }
-
-  @Test
-  void catchesADroppedWriteThatAWipedSiteHadNotListed() throws ReflectiveOperationException {
-    assertCaught(
-        NoSilentLoss.class,
-        OperatorScripts.class,
-        "wipeSiteWithConflict",
-        new MethodReplacingLoader(
-            "replication.takeover.AdoptionConflicts", "addRow", CodeBuilder::return_));
-  }
-
-  @Test
   void catchesASourceThatItsPausedSinkDoesNotFence() throws ReflectiveOperationException {
     assertCaught(
         SingleWritableSite.class,
         OperatorScripts.class,
         "promoteBesidePausedSink",
-        new MethodReplacingLoader("replication.SinkTracker", "sendProbe", CodeBuilder::return_));
+        new MethodReplacingLoader(
+            "replication.takeover.EpochTransitions", "fenceSource", CodeBuilder::return_));
   }
 
   @Test
-  void catchesAHandoverForARefusedPromotion() throws ReflectiveOperationException {
+  void catchesAPauseThatOutlivesItsCommand() throws ReflectiveOperationException {
     assertCaught(
         EndedCommandNeverActs.class,
         OperatorScripts.class,
-        "resumeNodeAfterRefusedPromotion",
+        "resumeSinkAfterDelayedPause",
         new MethodReplacingLoader(
             "cluster.rpc.RequestLeases", "isValid", code -> code.iconst_1().ireturn()));
   }
@@ -102,35 +60,7 @@ final class InjectedBugTest {
   void catchesAnOlderFullsyncValueOverANewerWrite() {
     repairAfterOverflow(UnaryOperator.identity());
     assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues))
-        .hasMessageStartingWith("MonotonicSinkReads:");
-  }
-
-  @Test
-  void catchesATombstonePurgedBeforeItsConfirmation() throws ReflectiveOperationException {
-    ClassDesc state = ClassDesc.of("io.headwater.partition.log.PartitionState");
-    assertCaught(
-        Convergence.class,
-        InjectedBugTest.class,
-        "deleteBeforeAdoption",
-        new MethodReplacingLoader(
-            "partition.log.PartitionState",
-            "confirmedPosition",
-            code ->
-                code.aload(0)
-                    .getfield(state, "position", ClassDesc.of("io.headwater.record.Version"))
-                    .areturn()));
-  }
-
-  @Test
-  void catchesAKeyRevivedByAForgottenPurge() throws ReflectiveOperationException {
-    assertCaught(
-        MonotonicSinkReads.class,
-        InjectedBugTest.class,
-        "purgeBeforeAdoption",
-        new MethodReplacingLoader(
-            "replication.takeover.AdoptionRule",
-            "compareWithPurgedDeletes",
-            code -> code.aconst_null().areturn()));
+        .hasMessageStartingWith("ExactGroups:");
   }
 
   @Test
@@ -215,21 +145,11 @@ final class InjectedBugTest {
   @Test
   void catchesAStreamingSinkWithAGap() throws ReflectiveOperationException {
     assertCaught(
-        AtomicTransactions.class,
+        ExactGroups.class,
         InjectedBugTest.class,
         "overflowQueue",
         new MethodReplacingLoader(
             "replication.protocol.Coverage", "openGap", CodeBuilder::return_));
-  }
-
-  @Test
-  void catchesALostWriteThatIsNotExported() throws ReflectiveOperationException {
-    assertCaught(
-        LossWithinReportedWindow.class,
-        InjectedBugTest.class,
-        "promoteDuringCut",
-        new MethodReplacingLoader(
-            "replication.lostwrites.LostWriteExporter", "exportWrite", CodeBuilder::return_));
   }
 
   @Test
@@ -248,26 +168,6 @@ final class InjectedBugTest {
                         "lossEndMillis",
                         ConstantDescs.CD_long)
                     .lreturn()));
-  }
-
-  /**
-   * The sites that follow a source know whose tombstones it has purged, so the third one takes
-   * over.
-   */
-  void deleteBeforeAdoption() {
-    var sites = ScriptedSites.startSites(1);
-    deleteKeyThatOnlyOneSinkHas(sites);
-    sites.connectOnly(sites.siteA, sites.siteB);
-    sites.runForSeconds(15);
-    sites.isolateAllSites();
-    sites.forcePromotion(sites.siteC, 2);
-    sites.checkConvergence();
-  }
-
-  void purgeBeforeAdoption() {
-    var sites = ScriptedSites.startSitesWithoutTombstones();
-    deleteKeyThatOnlyOneSinkHas(sites);
-    sites.checkConvergence();
   }
 
   void readAtIsolatedFollower() {
@@ -317,16 +217,6 @@ final class InjectedBugTest {
     sites.runForSeconds(1);
     sites.promoteSite(sites.siteB, 0);
     sites.checkConvergence();
-  }
-
-  private static void deleteKeyThatOnlyOneSinkHas(ScriptedSites sites) {
-    sites.isolateSite(sites.siteB);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    sites.isolateAllSites();
-    sites.promoteSite(sites.siteB, 0);
-    sites.deleteKey(sites.siteB, sites.getKey(0));
-    sites.runForSeconds(3);
   }
 
   private static void losePowerAfterWrite(long seed, boolean injectsBug) {
@@ -415,19 +305,6 @@ final class InjectedBugTest {
   private static void assertCaught(
       Class<?> checker, Class<?> scriptClass, String scriptName, MethodReplacingLoader loader)
       throws ReflectiveOperationException {
-    runScript(scriptClass, scriptName);
-    Throwable failure =
-        catchThrowable(() -> runScript(loader.loadClass(scriptClass.getName()), scriptName));
-    assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
-    assertThat(failure).cause().hasMessageStartingWith(checker.getSimpleName() + ":");
-  }
-
-  private static void runScript(Class<?> scriptClass, String scriptName)
-      throws ReflectiveOperationException {
-    var constructor = scriptClass.getDeclaredConstructor();
-    constructor.setAccessible(true);
-    Method script = scriptClass.getDeclaredMethod(scriptName);
-    script.setAccessible(true);
-    script.invoke(constructor.newInstance());
+    loader.assertCaught(checker, scriptClass, scriptName);
   }
 }

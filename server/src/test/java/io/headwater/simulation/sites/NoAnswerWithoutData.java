@@ -11,9 +11,8 @@ final class NoAnswerWithoutData {
 
   private NoAnswerWithoutData() {}
 
-  /** Checks a successful {@code operation}. */
   static void checkAnswer(ClientOperation operation, RunLog log) {
-    if (!operation.partitionLog.hasData) {
+    if (operation.succeeded && !operation.partitionLog.hasData) {
       log.reportViolation(
           NoAnswerWithoutData.class,
           "%s succeeded with role=%s before the site had its data"

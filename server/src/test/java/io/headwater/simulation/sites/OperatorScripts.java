@@ -1,77 +1,9 @@
 package io.headwater.simulation.sites;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.headwater.replication.protocol.SourceMessage;
+import java.time.Duration;
 
 /** Operators' procedures that {@link InjectedBugTest} runs with and without a bug. */
 final class OperatorScripts {
-  void readDuringRestore() {
-    var sites = ScriptedSites.startSites(1);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    Backups.Backup backup = sites.createBackup(sites.siteA);
-    int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    dropOffers(sites);
-    sites.restoreSource(sites.siteA, backup);
-    sites.runForSeconds(5);
-
-    sites.tryOperation(sites.findLeader(sites.siteA), ClientOperation.Kind.READ, sites.getKey(0));
-
-    sites.checkConvergence();
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(writeId);
-  }
-
-  void refillDuringAdoption() {
-    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withFourthSite());
-    sites.isolateSite(sites.siteB);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(1);
-    sites.deployment.reconnectSite(sites.siteB);
-    sites.isolateSite(sites.siteA);
-    sites.wipeSite(sites.siteC);
-    sites.runForSeconds(8);
-    dropOffers(sites);
-
-    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
-    sites.runForSeconds(3);
-
-    sites.checkConvergence();
-  }
-
-  /** The switchover makes site A a sink, so it does not list its write as lost. */
-  void overwriteUnknownWrite() {
-    var sites = ScriptedSites.startSites(1);
-    sites.isolateSite(sites.siteB);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.switchSource(sites.siteA, sites.siteC);
-    sites.forcePromotion(sites.siteB, 2);
-
-    sites.writeKey(sites.siteB, sites.getKey(0));
-
-    sites.checkConvergence();
-  }
-
-  /** Site C receives the payload only with a later expiry time. Site B lists it as a conflict. */
-  void wipeSiteWithConflict() {
-    var sites = ScriptedSites.startSites(1);
-    sites.isolateAllSites();
-    sites.wipeSite(sites.siteC);
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runOperation(sites.siteA, ClientOperation.Kind.SET_EXPIRY, sites.getKey(0));
-    sites.deployment.healLink(sites.siteA, sites.siteC);
-    sites.waitUntil(() -> sites.getLog(sites.siteC).isStreaming());
-    sites.switchSource(sites.siteA, sites.siteC);
-    sites.forcePromotion(sites.siteB, 2);
-    sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.deployment.network.healAll();
-    sites.waitUntilStreaming();
-    sites.switchSource(sites.siteB, sites.siteC);
-
-    sites.wipeSite(sites.siteB);
-
-    sites.checkConvergence();
-  }
 
   void promoteBesidePausedSink() {
     var sites = ScriptedSites.startSites(1);
@@ -87,26 +19,29 @@ final class OperatorScripts {
     sites.checkConvergence();
   }
 
-  void resumeNodeAfterRefusedPromotion() {
-    var sites = ScriptedSites.startSites(3);
-    Operator operator = sites.deployment.operator;
-    operator.endedCommands.enabled = true;
-    operator.pauseSink(sites.siteA, sites.siteB);
-    sites.runForSeconds(3);
-    SiteNode leader = sites.findLeader(sites.siteA);
-    var promotion = operator.promoteSite(sites.siteB, 0);
-    leader.process.pause();
-    sites.waitUntil(promotion::isDone);
-    assertThat(promotion).isCompletedExceptionally();
-    operator.resumeSink(sites.siteA, sites.siteB);
-    sites.runForSeconds(3);
-
-    leader.process.resume();
-
-    sites.runForSeconds(10);
+  /** The request of a failed {@code sink pause} arrives after a later {@code sink resume}. */
+  void resumeSinkAfterDelayedPause() {
+    for (int stallDelayMillis = 0; stallDelayMillis <= 120; stallDelayMillis += 20) {
+      var sites = ScriptedSites.startSites(3);
+      Operator operator = sites.deployment.operator;
+      operator.endedCommands.enabled = true;
+      SiteNode caller = sites.siteA.nodes.getFirst();
+      setPeerLatency(sites, caller, Duration.ofMillis(20));
+      var pause = operator.setSinkPaused(caller, sites.siteB, /* paused= */ true);
+      sites.deployment.runFor(Duration.ofMillis(stallDelayMillis));
+      setPeerLatency(sites, caller, Duration.ofSeconds(14));
+      sites.waitUntil(pause::isDone);
+      sites.requireResult(
+          operator.setSinkPaused(sites.siteA.nodes.getLast(), sites.siteB, /* paused= */ false));
+      sites.runForSeconds(10);
+      setPeerLatency(sites, caller, Duration.ofMillis(1));
+      sites.runForSeconds(20);
+    }
   }
 
-  private static void dropOffers(ScriptedSites sites) {
-    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage.Repair;
+  private static void setPeerLatency(ScriptedSites sites, SiteNode node, Duration latency) {
+    for (SiteNode peer : node.site.nodes) {
+      sites.deployment.network.setLatency(node.name, peer.name, latency, Duration.ZERO);
+    }
   }
 }

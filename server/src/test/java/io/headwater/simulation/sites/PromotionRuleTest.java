@@ -13,6 +13,10 @@ import org.junit.jupiter.api.Test;
  * names the macro of model/takeover.pml that removes the rule.
  */
 final class PromotionRuleTest {
+  /** So many keys that a repair verifies its slot groups in several steps. */
+  private static final RunParameters LARGE_PARTITION =
+      RunParameters.createDefault(1, 1, 4500).withBounds(1024, RunParameters.LARGE_BOUND);
+
   private final ScriptedSites sites = ScriptedSites.startSites(1);
   private final Site siteA = sites.siteA;
   private final Site siteB = sites.siteB;
@@ -95,26 +99,26 @@ final class PromotionRuleTest {
   /** WITHOUT_ATOMIC_FORK */
   @Test
   void candidateShowsNothingThatItHasCopiedBeforeItsFork() {
-    KeyHistory otherGroupKey = sites.getKey(1);
-    sites.isolateSite(siteB);
-    int write = sites.replicateWrite(siteA, key, siteC);
-    sites.replicateWrite(siteA, otherGroupKey, siteC);
-    sites.connectOnly(siteB, siteC);
-    int stalledGroup = Math.max(key.key.getSlotGroup(), otherGroupKey.key.getSlotGroup());
-    sites.dropChecks(siteB, stalledGroup);
+    var large = ScriptedSites.startSites(LARGE_PARTITION);
+    Site candidate = large.siteB;
+    KeyHistory earlyKey = large.getFirstGroupKey();
+    large.isolateSite(candidate);
+    large.writeAllKeys(large.siteA);
+    int write = large.replicateWrite(large.siteA, earlyKey, large.siteC);
+    large.waitUntilFollowing(large.siteC, large.siteA);
+    large.connectOnly(candidate, large.siteC);
+    large.dropChecks(candidate, large.getLastGroupKey().key.getSlotGroup());
 
-    CompletableFuture<?> promotion = sites.deployment.operator.promoteSite(siteB, 0);
-    sites.runForSeconds(12);
+    CompletableFuture<?> promotion = large.deployment.operator.promoteSite(candidate, 0);
+    large.waitUntil(
+        () -> !large.getLog(candidate).state.getReplicationState().sink.heldGroups.isEmpty());
 
-    assertThat(sites.getLog(siteB).state.getPromise())
-        .isGreaterThan(sites.getLog(siteA).state.getPromise());
-    assertThat(sites.readKey(siteB, key)).isEqualTo(-1);
-    assertThat(sites.readKey(siteB, otherGroupKey)).isEqualTo(-1);
-    assertThat(sites.tryWrite(siteB, key)).isFalse();
-    sites.deliverAllMessages();
-    sites.waitUntil(promotion::isDone);
-    assertThat(sites.readKey(siteB, key)).isEqualTo(write);
-    sites.checkConvergence();
+    assertThat(large.readKey(candidate, earlyKey)).isEqualTo(-1);
+    assertThat(large.tryWrite(candidate, earlyKey)).isFalse();
+    large.deliverAllMessages();
+    large.requireResult(promotion);
+    assertThat(large.readKey(candidate, earlyKey)).isEqualTo(write);
+    large.checkConvergence();
   }
 
   /** WITHOUT_KNOWN_EPOCHS */
@@ -207,30 +211,31 @@ final class PromotionRuleTest {
   /** One partition can hold groups of rival epochs, so its history must be a tree. */
   @Test
   void promotesASiteWhoseGroupsAreOnRivalBranches() {
-    KeyHistory earlyKey = sites.getFirstGroupKey();
-    KeyHistory lateKey = sites.getLastGroupKey();
-    sites.isolateAllSites();
-    sites.forcePromotion(siteB, 0);
-    sites.writeKey(siteB, earlyKey);
-    int lateWrite = sites.writeKey(siteB, lateKey);
-    sites.forcePromotion(siteA, 2);
-    sites.writeKey(siteA, lateKey);
-    int earlyWrite = sites.writeKey(siteA, earlyKey);
-    sites.connectOnly(siteB, siteC);
-    sites.waitUntilFollowing(siteC, siteB);
-    sites.dropChecks(siteC, lateKey.key.getSlotGroup());
-    sites.connectOnly(siteA, siteC);
-    sites.waitUntil(() -> Values.getWriteId(earlyKey.getRecord(siteC)) == earlyWrite);
-    assertThat(Values.getWriteId(lateKey.getRecord(siteC))).isEqualTo(lateWrite);
+    var large = ScriptedSites.startSites(LARGE_PARTITION);
+    KeyHistory earlyKey = large.getFirstGroupKey();
+    KeyHistory lateKey = large.getLastGroupKey();
+    large.isolateAllSites();
+    large.forcePromotion(large.siteB, 0);
+    large.writeAllKeys(large.siteB);
+    int lateWrite = large.writeKey(large.siteB, lateKey);
+    large.forcePromotion(large.siteA, 2);
+    large.writeAllKeys(large.siteA);
+    int earlyWrite = large.writeKey(large.siteA, earlyKey);
+    large.connectOnly(large.siteB, large.siteC);
+    large.waitUntilFollowing(large.siteC, large.siteB);
+    large.dropChecks(large.siteC, lateKey.key.getSlotGroup());
+    large.connectOnly(large.siteA, large.siteC);
+    large.waitUntil(() -> Values.getWriteId(earlyKey.getRecord(large.siteC)) == earlyWrite);
+    assertThat(Values.getWriteId(lateKey.getRecord(large.siteC))).isEqualTo(lateWrite);
 
-    sites.isolateAllSites();
-    sites.deliverAllMessages();
-    sites.discardPartialList(siteC);
-    sites.forcePromotion(siteC, 0);
+    large.isolateAllSites();
+    large.deliverAllMessages();
+    large.discardPartialList(large.siteC);
+    large.forcePromotion(large.siteC, 0);
 
-    assertThat(sites.readKey(siteC, earlyKey)).isEqualTo(earlyWrite);
-    assertThat(sites.readKey(siteC, lateKey)).isEqualTo(lateWrite);
-    sites.checkConvergence();
+    assertThat(large.readKey(large.siteC, earlyKey)).isEqualTo(earlyWrite);
+    assertThat(large.readKey(large.siteC, lateKey)).isEqualTo(lateWrite);
+    large.checkConvergence();
   }
 
   /** With five sites, a majority can lack both the last source and the only sink that it feeds. */

@@ -96,6 +96,28 @@ final class QuarantineRuleTest {
     sites.checkConvergence();
   }
 
+  @Test
+  void refusesAValueWhoseDeleteItHasShownTwoPromotionsAgo() {
+    sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withFourthSite());
+    Site siteD = sites.deployment.sites.getLast();
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteB);
+    sites.replicateWrite(sites.siteA, key, sites.siteC, siteD);
+    sites.isolateSite(siteD);
+    sites.deleteKey(sites.siteA, key);
+    sites.waitUntil(() -> key.getRecord(sites.siteC) == null);
+    forceLaggingSink();
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(-1);
+
+    sites.isolateAllSites();
+    sites.forcePromotion(siteD, sites.deployment.history.getHighestEpochNumber());
+    sites.deployment.healLink(siteD, sites.siteC);
+    sites.waitUntilFollowing(sites.siteC, siteD);
+
+    assertThat(sites.isDiverged(sites.siteC, key)).isTrue();
+    sites.checkConvergence();
+  }
+
   /** WITHOUT_QUARANTINE_BLOCKS_FORK. The refusal must also leave the source in place. */
   @Test
   void refusesThePromotionOfASiteWithAQuarantinedKeyAndKeepsTheSource() {
@@ -204,10 +226,14 @@ final class QuarantineRuleTest {
     sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteC);
     sites.connectOnly(sites.siteB, sites.siteC);
 
-    assertThat(sites.requireRefusedPromotion(sites.siteC)).contains("--force", sites.siteB.name);
-    sites.forcePromotion(sites.siteC, 0);
+    Operator operator = sites.deployment.operator;
+    boolean refused = operator.awaitResult(operator.promoteSite(sites.siteC, 0)).isEmpty();
+    if (refused) {
+      sites.forcePromotion(sites.siteC, 0);
+    }
     sites.waitUntilFollowing(sites.siteB, sites.siteC);
 
+    assertThat(refused).as("the promotion without force was refused").isTrue();
     assertThat(sites.isDiverged(sites.siteB, key)).isTrue();
     assertThat(sites.listLostWrites(sites.siteB)).containsExactly(shownWrite);
     sites.checkConvergence();

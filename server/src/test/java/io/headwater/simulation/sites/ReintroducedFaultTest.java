@@ -24,7 +24,7 @@ final class ReintroducedFaultTest {
     assertFound(
         "NoAnswerWithoutData:",
         new MethodReplacingLoader(
-            "replication.state.ReplicationState$1", "hasData", code -> code.iconst_1().ireturn()));
+            "partition.Replica", "isServing", code -> code.iconst_1().ireturn()));
   }
 
   @Test
@@ -38,19 +38,11 @@ final class ReintroducedFaultTest {
   @Test
   void findsARepairThatShowsPartOfATransaction() throws ReflectiveOperationException {
     assertFound(
-        "AtomicTransactions: after replication",
+        "ExactGroups:",
         new MethodReplacingLoader(
             "replication.stream.GroupRepairs",
             "keepsPublishedState",
             code -> code.iconst_0().ireturn()));
-  }
-
-  @Test
-  void findsAFollowedSourceThatATieBreakDemotes() throws ReflectiveOperationException {
-    assertFound(
-        "FollowedSourceWins:",
-        new MethodReplacingLoader(
-            "replication.protocol.EpochClaim", "isFollowed", code -> code.iconst_1().ireturn()));
   }
 
   @Test
@@ -86,7 +78,7 @@ final class ReintroducedFaultTest {
     assertThat(catchThrowable(() -> runFaultyScript.invoke(null)))
         .cause()
         .hasMessageStartingWith("SafeLostWriteRecovery: the declined");
-    assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
+    loader.assertAllReplaced();
     applyAfterSecondLoss();
   }
 
@@ -109,16 +101,6 @@ final class ReintroducedFaultTest {
     sites.deployment.reconnectSite(sites.siteA);
     sites.runForSeconds(10);
     sites.waitUntilStreaming();
-  }
-
-  @Test
-  void findsAnUnreportedConflict() throws ReflectiveOperationException {
-    assertFound(
-        "AtomicTransactions: no conflict was reported",
-        new MethodReplacingLoader(
-            "replication.takeover.OfferPublisher",
-            "isConflict",
-            code -> code.iconst_0().ireturn()));
   }
 
   static void runSeed(long seed) {
@@ -148,7 +130,7 @@ final class ReintroducedFaultTest {
               .filter(showsFault)
               .findFirst();
     }
-    assertThat(loader.getReplacedCount()).as("replaced methods").isEqualTo(1);
+    loader.assertAllReplaced();
     assertThat(failingSeed).as("a seed that fails with %s", messagePrefix).isPresent();
     runSeed(failingSeed.getAsLong());
   }

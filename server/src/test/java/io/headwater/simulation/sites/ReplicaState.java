@@ -134,6 +134,11 @@ final class ReplicaState {
         && state.history.getLastEpoch() == state.epoch;
   }
 
+  /** Returns the mask of the groups whose repair has changed records that reads do not see yet. */
+  long getUnpublishedGroups() {
+    return header.state().getUnpublishedGroups();
+  }
+
   /** Returns false only if no key is quarantined. */
   boolean mayRefuseKeys() {
     return header.state().getQuarantinedKeyCount() > 0 || !header.state().isSettled();

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -138,15 +139,29 @@ final class ScriptedSites {
         (_, toSite, _, message) -> toSite.equals(receiver) && type.isInstance(message);
   }
 
-  /** Keeps {@code receiver} from finishing the repair of {@code slotGroup}. */
+  /**
+   * Lets {@code receiver} get repairs, but keeps it from verifying {@code slotGroup} afterwards.
+   */
   void dropChecks(Site receiver, int slotGroup) {
+    var repairStarted = new AtomicBoolean();
     deployment.packets.filter =
-        (_, toSite, _, message) ->
-            toSite.equals(receiver)
-                && message instanceof SourceMessage.Check check
-                && check.binding()
-                && check.range().getFirstSlotGroup() <= slotGroup
-                && slotGroup < check.range().getEndSlotGroup();
+        (_, toSite, _, message) -> {
+          if (toSite.equals(receiver) && message instanceof SourceMessage.Repair) {
+            repairStarted.set(true);
+          }
+          return toSite.equals(receiver)
+              && repairStarted.get()
+              && message instanceof SourceMessage.Check check
+              && check.range().getFirstSlotGroup() <= slotGroup
+              && slotGroup < check.range().getEndSlotGroup();
+        };
+  }
+
+  /** Writes every key of the first partition, and returns once those writes are acknowledged. */
+  void writeAllKeys(Site source) {
+    writeKey(source, getKey(0));
+    deployment.clients.submitBurst(source, 0, deployment.parameters.keyCount(), false);
+    writeKey(source, getKey(0));
   }
 
   void deliverAllMessages() {
