@@ -214,10 +214,12 @@ final class PartitionReplicator implements LeaderListener {
         () -> !isMigrating() && Math.max(state.epoch, context.getDirective().epoch()) >= epoch,
         () -> {
           followDirective(context.getDirective());
-          context
-              .getEntryBuilder()
-              .commitEntry(
-                  () -> runWhen(repairs::isSettled, () -> result.complete(status.getAnswer())));
+          // A fenced source ends its period in a second entry.
+          runAfterPendingEntries(
+              () ->
+                  runAfterPendingEntries(
+                      () ->
+                          runWhen(repairs::isSettled, () -> result.complete(status.getAnswer()))));
         });
   }
 
@@ -380,6 +382,8 @@ final class PartitionReplicator implements LeaderListener {
     if (directive.epoch() <= state.epoch || restore.isLoading() || isMigrating()) {
       return;
     }
+    long formerEpoch = state.epoch;
+    boolean source = context.getPendingState().getState().role() == PartitionRole.SOURCE;
     if (!EpochTransitions.isRaise(context, directive)) {
       changeRole(() -> EpochTransitions.promiseEpoch(context, directive));
     } else if (role instanceof SourceRole) {
@@ -390,6 +394,17 @@ final class PartitionReplicator implements LeaderListener {
       role = createRole();
       logEpoch();
     }
+    if (source && state.epoch > formerEpoch) {
+      runAfterPendingEntries(
+          () -> {
+            EpochTransitions.extendClosedPeriod(context, formerEpoch);
+            context.commitState(() -> {});
+          });
+    }
+  }
+
+  private void runAfterPendingEntries(Runnable task) {
+    context.getEntryBuilder().commitEntry(() -> context.getScheduler().execute(task));
   }
 
   /** Takes the steps that have waited for entries. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,6 +162,16 @@ public record PromotionReport(
                 windowsByEpoch.merge(
                     window.epoch(), EpochWindow.convertWindow(window), EpochWindow::mergeWith));
 
+    // A window that is inherited in only some partitions counts in all of them.
+    Instant start =
+        Stream.concat(
+                partitions.stream().map(Partition::start),
+                windowsByEpoch.values().stream()
+                    .filter(window -> !empty && window.closed() && !window.inherited())
+                    .map(EpochWindow::start))
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+
     return new PromotionReport(
         Epochs.getNumber(epoch),
         promotions.firstEntry().getValue().previousSource(),
@@ -174,10 +185,7 @@ public record PromotionReport(
                 .mapToLong(Promotion::completeThroughMillis)
                 .min()
                 .orElseThrow()),
-        new LossWindow(
-            partitions.stream().map(Partition::start).min(Comparator.naturalOrder()).orElseThrow(),
-            Instant.ofEpochMilli(endMillis),
-            fenced),
+        new LossWindow(start, Instant.ofEpochMilli(endMillis), fenced),
         List.copyOf(windowsByEpoch.values()),
         unansweredSites,
         listRemovedSites(promotions.values()),

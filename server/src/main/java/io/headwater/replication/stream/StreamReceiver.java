@@ -126,7 +126,7 @@ public final class StreamReceiver {
       listener.setConfirmedByAllSinks(
           new Version(position.epoch(), position.sequence() - (mark.confirmedDistance() - 1)));
     }
-    if (!state.coverage.hasGap()) {
+    if (!state.coverage.hasGap() && position.epoch() == state.epoch) {
       if (listener.proposeCompleteThrough(time, batches.isEntryRequired())) {
         state.sink.sourceTime =
             new SourceTime(position.epoch(), mark.sourceMillis(), mark.backwardStepMillis());

@@ -45,14 +45,31 @@ public final class EpochTransitions {
     closeUnforkedPeriods(context, directive);
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       fenceSource(context, directive);
-    } else if (listLaterEpochs(state, directive).anyMatch(known -> isForced(state, known))
+    } else if (state.learner
+        || listLaterEpochs(state, directive).anyMatch(KnownEpoch::forced)
         || leavesForcedEpoch(state, directive)) {
-      // That source may have acknowledged writes while this site still followed the old one.
+      // A fork that has not waited for this site may precede its time, or continue a rival's
+      // branch.
       state.sink.completeThroughMillis = 0;
     }
     state.source.drainRevision = 0;
     state.epoch = directive.epoch();
     state.sourceSite = directive.sourceSite();
+  }
+
+  /**
+   * Ends the period of {@code epoch} now, because writes in flight are acknowledged after its fence
+   * is proposed.
+   */
+  public static void extendClosedPeriod(LeaderContext context, long epoch) {
+    ReplicationState state = context.state();
+    long nowMillis = context.getClock().getWallTimeMillis();
+    state.history =
+        state.history.updatePeriods(
+            period ->
+                period.epoch() == epoch
+                    ? period.withEnd(Math.max(period.endMillis(), nowMillis))
+                    : period);
   }
 
   /** Returns whether the partition is a source that continues in the epoch of {@code directive}. */
@@ -298,13 +315,5 @@ public final class EpochTransitions {
     return !directive.sourceSite().equals(state.sourceSite)
         && directive.knownEpochs().stream()
             .anyMatch(known -> known.epoch() == state.epoch && known.forced());
-  }
-
-  /**
-   * Returns whether another site may have forked {@code known} while this sink still followed its
-   * source.
-   */
-  private static boolean isForced(ReplicationState state, KnownEpoch known) {
-    return known.forced() && !known.sourceSite().equals(state.sourceSite);
   }
 }

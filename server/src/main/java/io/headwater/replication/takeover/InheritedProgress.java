@@ -56,7 +56,16 @@ final class InheritedProgress {
                           .getSequence())
               .min()
               .orElseThrow();
-      return new SinkProgress(site, sequence, answer.completeThrough());
+      // A repair towards an abandoned epoch may have removed writes that the time covers.
+      boolean timeValid =
+          LossWindows.includesAnswer(choice, answer)
+              || answer
+                  .groups()
+                  .listValues()
+                  .allMatch(
+                      group -> group.position().getEpoch() == answer.completeThrough().epoch());
+      return new SinkProgress(
+          site, sequence, timeValid ? answer.completeThrough() : SourceTime.UNKNOWN);
     }
     // A silent site may hold any state, unless it wrote all forks itself or their source reports on
     // it.

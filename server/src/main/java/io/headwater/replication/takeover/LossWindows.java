@@ -15,6 +15,7 @@ import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.Watermark;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -188,7 +189,7 @@ public final class LossWindows {
       long takeoverEpoch,
       long promotionMillis) {
     SourceTime start =
-        forkTime == null || period.rolledBack()
+        forkTime == null || forkTime.wallMillis() == 0 || period.rolledBack()
             ? new SourceTime(period.epoch(), period.startMillis(), 0)
             : forkTime;
     long stepMillis = Math.max(0, period.backwardStepMillis() - start.backwardStepMillis());
@@ -266,36 +267,49 @@ public final class LossWindows {
 
   /**
    * Returns, by epoch that all lineages of the head pass through, the time through which they are
-   * complete in it.
+   * complete in it. That time may be unknown.
    */
   private static Map<Long, SourceTime> listForkTimes(History history) {
+    Map<Long, SourceTime> times = listForkTimes(history, 0);
+    for (int slotGroup : SlotGroupMap.listSlotGroups().skip(1).toArray()) {
+      Map<Long, SourceTime> groupTimes = listForkTimes(history, slotGroup);
+      times.keySet().retainAll(groupTimes.keySet());
+      times.replaceAll(
+          (epoch, time) ->
+              Collections.min(
+                  List.of(time, groupTimes.getOrDefault(epoch, time)), SourceTime.ORDER));
+    }
+    return times;
+  }
+
+  private static Map<Long, SourceTime> listForkTimes(History history, int slotGroup) {
     Map<Long, SourceTime> times = new TreeMap<>();
-    long epoch = history.getLastEpoch();
-    for (History.Branch branch : history.listLineage(0)) {
-      if (branch.epoch() == epoch && !branch.isMarker()) {
-        epoch = branch.completeThrough().epoch();
-        if (epoch != Epochs.NONE) {
-          times.put(epoch, branch.completeThrough());
-        }
+    for (History.Branch branch : history.listLineage(slotGroup)) {
+      long epoch = branch.forks().getValue(slotGroup).getEpoch();
+      if (!branch.isMarker() && epoch != Epochs.NONE) {
+        SourceTime time = branch.completeThrough();
+        times.put(epoch, time.epoch() == epoch ? time : SourceTime.UNKNOWN);
       }
     }
     return times;
   }
 
   /**
-   * Returns the latest time of completeness among the answers whose state the forks include. It is
-   * moved back by the lead of the source's clock, so that it holds on the candidate's clock too.
+   * Returns the time through which the forks in the lowest epoch are complete in it. It is moved
+   * back by the lead of the source's clock, so that it holds on the candidate's clock too.
    */
   private static SourceTime computeForkTime(
       PromotionRequest request,
       Map<String, PartitionAnswer> answers,
       DonorSelection.Choice choice) {
+    long epoch =
+        choice.forks().listValues().mapToLong(HistoryPosition::getEpoch).min().orElseThrow();
     SourceTime latest =
-        answers.values().stream()
-            .filter(answer -> includesAnswer(choice, answer))
-            .map(PartitionAnswer::completeThrough)
-            .max(SourceTime.ORDER)
-            .orElse(SourceTime.UNKNOWN);
+        SlotGroupMap.listSlotGroups()
+            .filter(slotGroup -> choice.forks().getValue(slotGroup).getEpoch() == epoch)
+            .mapToObj(slotGroup -> findLatestTime(answers, choice, slotGroup))
+            .min(SourceTime.ORDER)
+            .orElseThrow();
     PartitionAnswer own = Objects.requireNonNull(answers.get(request.candidateSite()));
     long leadMillis =
         own.completeThrough().epoch() == latest.epoch() ? own.sourceClockLeadMillis() : 0;
@@ -303,6 +317,23 @@ public final class LossWindows {
         latest.epoch(),
         Watermark.subtractClockStep(latest.wallMillis(), leadMillis),
         latest.backwardStepMillis());
+  }
+
+  /**
+   * A repair that has taken a group to another epoch may have removed writes that its time covers.
+   */
+  private static SourceTime findLatestTime(
+      Map<String, PartitionAnswer> answers, DonorSelection.Choice choice, int slotGroup) {
+    HistoryPosition fork = choice.forks().getValue(slotGroup);
+    return answers.values().stream()
+        .filter(answer -> answer.completeThrough().epoch() == fork.getEpoch())
+        .filter(answer -> answer.getPosition(slotGroup).getEpoch() == fork.getEpoch())
+        .filter(
+            answer ->
+                choice.history().containsPosition(slotGroup, fork, answer.getPosition(slotGroup)))
+        .map(PartitionAnswer::completeThrough)
+        .max(SourceTime.ORDER)
+        .orElse(SourceTime.UNKNOWN);
   }
 
   /** Returns whether each fork of {@code choice} derives from the position in {@code answer}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.partition.log.PartitionRole;
+import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,23 @@ final class UnknownProgressTest {
 
     assertThat(sites.getStatus(sites.siteB).upstream().lagSeconds()).isGreaterThan(35);
     assertThat(sites.forcePromotion(sites.siteB, 0).completeThrough()).isBefore(writeTime);
+  }
+
+  @Test
+  void lagIsUnknownOnceAForcedEpochOfTheSameSourceIsPromised() {
+    var sites = ScriptedSites.startSites(1);
+    sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteB, sites.siteC);
+    sites.runForSeconds(2);
+    Instant completeTime = sites.getStatus(sites.siteC).upstream().completeThrough();
+    sites.dropMessages(sites.siteC, SourceMessage.Open.class);
+    sites.wipeSite(sites.siteA);
+    sites.runForSeconds(10);
+
+    // Its new epoch may continue a branch that the sink has never followed.
+    sites.forcePromotion(sites.siteA, 0);
+
+    assertThat(sites.getStatus(sites.siteC).upstream().completeThrough())
+        .isBefore(completeTime.minusSeconds(2));
   }
 
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
