@@ -10,12 +10,13 @@ import io.headwater.cli.backup.ProgressReporter;
 import io.headwater.cli.backup.ReplicaCopier;
 import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
+import io.headwater.cluster.operations.SiteOperations;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +31,7 @@ final class RestoreCommand extends AdminCommand {
     SINK
   }
 
-  private static final Duration POLL_PERIOD = Duration.ofMillis(200);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   @Parameters(paramLabel = "DIRECTORY", description = BackupCommand.DIRECTORY_DESCRIPTION)
   Path path;
@@ -61,8 +62,14 @@ final class RestoreCommand extends AdminCommand {
   @Option(
       names = "--ignore-site",
       paramLabel = "NAME",
-      description = "Do not adopt from this site, which the restored site does not know.")
+      description =
+          "Do without this site if it does not answer; its newer values become lost writes.")
   List<String> ignoredSites = new ArrayList<>();
+
+  @Option(
+      names = "--force",
+      description = "Do without all members that do not answer, and replace a working source.")
+  boolean force;
 
   @Option(names = "--verify-only", description = "Check the backup's files and contact no site.")
   boolean verifyOnly;
@@ -86,7 +93,7 @@ final class RestoreCommand extends AdminCommand {
       }
       totals =
           new BackupLoader(client, transfer, directory, manifest)
-              .restoreSite(role == SiteRole.SOURCE, aboveEpoch, ignoredSites);
+              .loadBackup(role == SiteRole.SOURCE, ignoredSites);
     }
     if (role == SiteRole.SINK) {
       return printResult(
@@ -95,10 +102,11 @@ final class RestoreCommand extends AdminCommand {
               BackupReports.formatTransfer("Restored", report)
                   + "Run `sink resume` at the source. This site serves reads once it has caught up.");
     }
-    JsonNode status = awaitWrites(client, transfer.getProgress());
+    JsonNode promotion = promoteSite(client, transfer.getProgress());
     ObjectNode result = BackupReports.describeCopy(number, manifest, transfer, totals);
-    result.set("epoch", status.path("epoch"));
-    result.set("sinks", status.path("sinks"));
+    result.set("epoch", promotion.path("epoch"));
+    result.set("promotion", promotion);
+    result.set("sinks", client.getStatus().path("sinks"));
     return printResult(result, RestoreCommand::formatSource);
   }
 
@@ -112,48 +120,53 @@ final class RestoreCommand extends AdminCommand {
           spec.commandLine(),
           "this site becomes the source of all sites in a new epoch; confirm with --yes");
     }
-    if (role != SiteRole.SOURCE && aboveEpoch != 0) {
-      throw new ParameterException(spec.commandLine(), "--above-epoch requires --as source");
+    if (role != SiteRole.SOURCE && (aboveEpoch != 0 || force || !ignoredSites.isEmpty())) {
+      throw new ParameterException(
+          spec.commandLine(), "--above-epoch, --force and --ignore-site require --as source");
     }
-    if (role != SiteRole.SOURCE && !ignoredSites.isEmpty()) {
-      throw new ParameterException(spec.commandLine(), "--ignore-site requires --as source");
+    if (aboveEpoch < 0 || aboveEpoch > SiteOperations.MAX_EPOCH_NUMBER) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--above-epoch=%d; expected 0 to %d"
+              .formatted(aboveEpoch, SiteOperations.MAX_EPOCH_NUMBER));
     }
   }
 
-  private static JsonNode awaitWrites(AdminClient client, ProgressReporter progress)
+  /** A request waits for a limited time, and the copy of the sinks' newer data may take longer. */
+  private JsonNode promoteSite(AdminClient client, ProgressReporter progress)
       throws IOException, InterruptedException {
+    ObjectNode request =
+        createOptions().put("yes", confirmed).put("above_epoch", aboveEpoch).put("force", force);
+    ignoredSites.forEach(site -> request.withArrayProperty("ignored_sites").add(site));
+    progress.reportProgress(() -> "asking the other sites for newer data");
     while (true) {
-      JsonNode status = client.getStatus();
-      if (!status.path("role").asText().equals("source")) {
-        throw new IOException(
-            "the data is restored, but %s is the source in a higher epoch; this site is now its sink"
-                .formatted(status.path("source").asText()));
+      try {
+        return client.postJson("/v1/restore/promote", request);
+      } catch (IOException e) {
+        if (!(e instanceof AdminClient.RejectedException rejection)
+            || rejection.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
+            || !isCatchingUp(client.getStatus())) {
+          throw new IOException(
+              e.getMessage()
+                  + "; the backup is loaded, and repeating this command continues with the promotion",
+              e);
+        }
+        progress.reportProgress(() -> String.valueOf(e.getMessage()));
+        // A repeated --force would start another promotion.
+        request.put("force", false);
+        Thread.sleep(RETRY_DELAY);
       }
-      if (status.path("accepting_writes").asBoolean()) {
-        return status;
-      }
-      progress.reportProgress(() -> "taking newer records from the sinks\n" + formatSinks(status));
-      Thread.sleep(POLL_PERIOD);
     }
+  }
+
+  private static boolean isCatchingUp(JsonNode status) {
+    return status.path("source").equals(status.path("site"))
+        && !status.path("waiting").hasNonNull("required_command");
   }
 
   private static String formatSource(JsonNode report) {
     return BackupReports.formatTransfer("Restored", report)
-        + "This site is the source in epoch %d.\n".formatted(report.path("epoch").asInt())
-        + formatSinks(report);
-  }
-
-  private static String formatSinks(JsonNode report) {
-    return report
-        .path("sinks")
-        .valueStream()
-        .map(
-            sink ->
-                "%s: %s. %s"
-                    .formatted(
-                        sink.path("name").asText(),
-                        sink.path("state").asText(),
-                        sink.path("cause").asText()))
-        .collect(Collectors.joining("\n"));
+        + "Promoted to "
+        + PromotionFormatter.formatPromotion(report.path("promotion"));
   }
 }

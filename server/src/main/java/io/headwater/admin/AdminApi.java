@@ -6,6 +6,7 @@ import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.operations.CopyOperations;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
@@ -139,6 +140,17 @@ final class AdminApi {
           return options.getFlag("force")
               ? operations.forcePromotion(options.getFlag("dry_run"), aboveEpoch)
               : operations.promoteSite(options.getFlag("dry_run"), aboveEpoch);
+        });
+    addOperation(
+        "/v1/restore/promote",
+        List.of("yes", "above_epoch", "force", "ignored_sites"),
+        options -> {
+          options.requireConfirmation("the restored site becomes the source of all sites");
+          return operations.runPromotion(
+              PromotionOptions.createRestore(
+                  options.getInteger("above_epoch", 0),
+                  options.getFlag("force"),
+                  options.getOptionalStrings("ignored_sites")));
         });
     addOperation(
         "/v1/switchover",

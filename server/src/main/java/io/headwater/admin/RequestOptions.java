@@ -105,6 +105,11 @@ final class RequestOptions {
     return array.valueStream().map(JsonNode::textValue).toList();
   }
 
+  /** Returns an empty list if the option is absent. */
+  List<String> getOptionalStrings(String name) {
+    return options.hasNonNull(name) ? requireStrings(name) : List.of();
+  }
+
   Address requireAddress(String name) {
     return parseAddress(name, requireString(name));
   }
@@ -134,7 +139,7 @@ final class RequestOptions {
     if (options.hasNonNull("epoch") && epoch < 1) {
       throw createError("epoch=%d; expected at least 1".formatted(epoch));
     }
-    List<String> keys = options.hasNonNull("keys") ? requireStrings("keys") : List.of();
+    List<String> keys = getOptionalStrings("keys");
     return new WriteSelection(
         epoch, keys.stream().map(LostWriteExport::parseKey).toList(), getFlag("partial"));
   }

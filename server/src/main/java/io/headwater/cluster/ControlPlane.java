@@ -188,7 +188,7 @@ public final class ControlPlane {
     supervisor.registerHandlers(server, procedures::getControl);
     var dataOperations =
         new DataOperations(
-            context, metadata, metadataClient, calls, directory, procedures::getControl);
+            context, metadata, sites.collector(), calls, directory, procedures::getControl);
     dataOperations.registerHandlers(server);
     var copyOperations = new CopyOperations(context, metadata, calls, directory, node);
     copyOperations.registerHandlers(server);

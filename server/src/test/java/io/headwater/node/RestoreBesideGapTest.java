@@ -1,27 +1,36 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
-import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.partition.Replica;
+import io.headwater.partition.repair.PublishedView;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.simulation.SimulatedBottleneck;
-import io.headwater.testing.ExpectedFailure;
+import io.headwater.storage.PartitionView;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The source loses its disks during another site's fullsync, and is restored from a backup. */
+/**
+ * The source loses its disks during another site's fullsync, and is restored from a backup. Each
+ * slot group continues its most advanced surviving state. If no state of the lost source's epoch
+ * has survived, that includes the writes that its failover had lost.
+ */
 class RestoreBesideGapTest {
   private static final String SMALL_QUEUE = "queue_max_bytes = \"16KiB\"\n";
   private static final String NO_TOMBSTONES = "tombstone_max_bytes = \"1B\"\n";
@@ -41,10 +50,10 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(5);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> getState("b").getInheritedHorizon().isAfter(Version.ZERO));
-    assertThat(sites.getReplica("b").getStore().getKeyCount()).isLessThan(KEYS.size());
+    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
+    assertThat(listPublishedKeys("b")).hasSizeLessThan(KEYS.size());
 
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
     assertThat(KEYS.stream().filter(key -> sites.readKeys("b", key).contains(ABSENT)).count())
@@ -52,7 +61,9 @@ class RestoreBesideGapTest {
         .isZero();
   }
 
-  /** The record of the backup is in the gap, and the streamed delete leaves no tombstone. */
+  /**
+   * Bug 350. The record of the backup is in the gap, and the streamed delete leaves no tombstone.
+   */
   @Test
   void revivesNoKeyWhoseDeleteTheSinkHasPurgedInItsGap() {
     startTwoSites(SMALL_QUEUE + NO_TOMBSTONES);
@@ -63,27 +74,22 @@ class RestoreBesideGapTest {
         "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
     sites.deployment.network.healAll();
     sites.deployment.simulator.runUntil(
-        () -> sites.getReplica("b").getStore().getKeyCount() > 0, CoreDeployment.TIMEOUT);
-    String deletedKey =
-        KEYS.stream()
-            .filter(key -> !sites.readKeys("b", key).contains(ABSENT))
-            .findFirst()
-            .orElseThrow();
+        () -> !listPublishedKeys("b").isEmpty(), CoreDeployment.TIMEOUT);
+    String deletedKey = listPublishedKeys("b").getFirst();
     sites.writeKeys("a", deletedKey);
     BooleanSupplier absent = () -> sites.readKeys("b", deletedKey).contains(ABSENT);
     crashSourceWhen("a", absent);
+    assertThat(getState("b").coverage.hasGap()).isTrue();
 
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
-    ExpectedFailure.assertStillFails(
-        350,
-        "the deleted key is absent",
-        () -> assertThat(absent.getAsBoolean()).as("the deleted key is absent").isTrue());
+    assertThat(sites.readKeys("a", deletedKey)).containsExactly(ABSENT);
+    assertThat(sites.readKeys("b", deletedKey)).containsExactly(ABSENT);
   }
 
   @Test
-  void adoptsWhatASeededSinkHasReceived() {
+  void keepsWhatASeededSinkHasReceived() {
     startTwoSites(SMALL_QUEUE);
     sites.writeKeys("a", "old=1");
     Backup backup = sites.createBackup("a");
@@ -91,21 +97,21 @@ class RestoreBesideGapTest {
     sites.deployment.wipeNode("b-1");
     writeLargeRecords("a");
     sites.runForSeconds(10);
-    sites.restoreEmptySite("b", backup, /* asSource= */ false, 0);
+    sites.loadBackup("b", backup, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
-    crashSourceWhen("a", () -> sites.getReplica("b").getStore().getKeyCount() > 1);
-    long receivedCount = sites.getReplica("b").getStore().getKeyCount();
+    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
+    List<String> receivedKeys = listPublishedKeys("b");
     assertThat(sites.readKeys("b", "old")).as("the sink is loading").isEmpty();
 
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
-    assertThat(sites.getReplica("b").getStore().getKeyCount()).isEqualTo(receivedCount);
+    assertThat(listPublishedKeys("b")).isEqualTo(receivedKeys);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "paused", "lost write"})
-  void adoptsWhatAPausedOrDivergentSeededSinkHasReceived(String condition) {
+  @ValueSource(strings = {"none", "ignored", "lost write"})
+  void keepsOrListsWhatAnIgnoredOrDivergentSeededSinkHasReceived(String condition) {
     startTwoSites(SMALL_QUEUE);
     sites.writeKeys("a", "old=1");
     sites.runForSeconds(5);
@@ -120,40 +126,29 @@ class RestoreBesideGapTest {
     sites.deployment.wipeNode("a-1");
     writeLargeRecords("b");
     sites.runForSeconds(10);
-    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.loadBackup("a", seed, /* asSource= */ false);
     sites.setSinkPaused("b", "a", false);
-    crashSourceWhen("b", () -> sites.getReplica("a").getStore().getKeyCount() > 1);
-    long receivedCount = sites.getReplica("a").getStore().getKeyCount();
-    assertThat(receivedCount).isGreaterThan(1);
+    crashSourceWhen("b", () -> !listPublishedKeys("a").isEmpty());
+    List<String> receivedKeys = listPublishedKeys("a");
     assertThat(sites.readKeys("a", "old")).as("the sink is loading").isEmpty();
     sites.runForSeconds(5);
     sites.deployment.crashNode("a-1");
 
-    sites.restoreSource("b", backup, 0);
-    if (condition.equals("paused")) {
-      sites.setSinkPaused("b", "a", true);
-      sites.waitForStatus("b", status -> status.acceptingWrites());
-      sites.setSinkPaused("b", "a", false);
+    sites.loadSource("b", backup);
+    if (condition.equals("ignored")) {
+      sites.promoteRestoredSite("b", "a");
     }
     sites.deployment.startNode("a-1");
+    sites.promoteRestoredSite("b");
     sites.waitUntilStreaming("b");
 
-    long keptCount = sites.getReplica("b").getStore().getKeyCount();
-    long listedCount =
-        Stream.concat(
-                sites.listWrites("a", LOST).stream(), sites.listWrites("b", CONFLICT).stream())
-            .filter(write -> KEYS.contains(new String(write.key(), UTF_8)))
-            .count();
-    assertThat(keptCount + listedCount)
-        .as("kept or listed keys")
-        .isGreaterThanOrEqualTo(receivedCount);
-    assertThat(keptCount).as("kept keys").isEqualTo(receivedCount);
+    assertThat(condition.equals("ignored") ? sites.listLostKeys("a") : listPublishedKeys("b"))
+        .containsExactlyInAnyOrderElementsOf(receivedKeys);
     assertThat(sites.readKeys("b", "old")).containsExactly("1");
   }
 
-  /** The fullsync has passed the source's tombstone horizon to the seeded sink. */
   @Test
-  void refusesNoResumedSeededSinkForTheKeysOfItsGap() {
+  void fillsTheGapOfAnIgnoredSeededSink() {
     startTwoSites(SMALL_QUEUE);
     sites.writeKeys("a", "deleted=1");
     Backup seed = sites.createBackup("a");
@@ -164,25 +159,22 @@ class RestoreBesideGapTest {
     sites.setSinkPaused("a", "b", true);
     sites.deployment.wipeNode("b-1");
     sites.runForSeconds(10);
-    sites.restoreEmptySite("b", seed, /* asSource= */ false, 0);
+    sites.loadBackup("b", seed, /* asSource= */ false);
     sites.deployment.network.setBottleneck(
         "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
     sites.cutSites("b");
     sites.setSinkPaused("a", "b", false);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> getState("b").getInheritedHorizon().isAfter(Version.ZERO));
+    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
     sites.runForSeconds(5);
     assertThat(getState("b").learner).isTrue();
     sites.deployment.crashNode("b-1");
 
-    sites.restoreSource("a", backup, 0);
-    sites.setSinkPaused("a", "b", true);
-    sites.waitForStatus("a", status -> status.acceptingWrites());
-    sites.setSinkPaused("a", "b", false);
+    sites.restoreSource("a", backup, "b");
     sites.deployment.startNode("b-1");
     sites.waitUntilStreaming("a");
 
-    assertThat(KEYS).noneMatch(key -> sites.readKeys("b", key).contains(ABSENT));
+    assertThat(listPublishedKeys("b")).isEqualTo(KEYS);
   }
 
   @Test
@@ -195,12 +187,12 @@ class RestoreBesideGapTest {
     sites.setSinkPaused("a", "b", true);
     sites.deployment.wipeNode("b-1");
     sites.deployment.crashNode("b-1");
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup, "b");
     sites.setSinkPaused("a", "b", true);
     sites.deployment.startNode("b-1");
     sites.runForSeconds(10);
 
-    sites.restoreEmptySite("b", seed, /* asSource= */ false, 0);
+    sites.loadBackup("b", seed, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
     sites.waitUntilStreaming("a");
 
@@ -208,7 +200,7 @@ class RestoreBesideGapTest {
   }
 
   @Test
-  void adoptsNoLostWriteOfASeed() {
+  void copiesNoLostWriteOfASeed() {
     startTwoSites(SMALL_QUEUE);
     sites.writeKeys("a", "key=kept");
     sites.runForSeconds(5);
@@ -220,12 +212,12 @@ class RestoreBesideGapTest {
     Backup backup = sites.createBackup("b");
     sites.deployment.wipeNode("a-1");
     sites.runForSeconds(10);
-    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.loadBackup("a", seed, /* asSource= */ false);
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
     sites.setSinkPaused("b", "a", false);
-    crashSourceWhen("b", () -> getState("a").history.equals(getState("b").history));
+    crashSourceWhen("b", () -> hasStream("a", "b"));
 
-    sites.restoreSource("b", backup, 0);
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("b", "key")).containsExactly("kept");
@@ -233,7 +225,7 @@ class RestoreBesideGapTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", NO_TOMBSTONES})
-  void adoptsTheReplicatedWritesOfASeedThatIsNewerThanTheBackup(String settings) {
+  void continuesASeedThatIsNewerThanTheBackupIfNoLaterStateSurvives(String settings) {
     startTwoSites(SMALL_QUEUE + settings);
     List.of("{t}updated=old", "{t}kept=1", "{t}unchanged=old")
         .forEach(write -> sites.writeKeys("a", write));
@@ -248,16 +240,16 @@ class RestoreBesideGapTest {
     sites.setSinkPaused("b", "a", true);
     sites.deployment.wipeNode("a-1");
     sites.runForSeconds(10);
-    sites.restoreEmptySite("a", seed, /* asSource= */ false, 0);
+    sites.loadBackup("a", seed, /* asSource= */ false);
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
     sites.setSinkPaused("b", "a", false);
-    crashSourceWhen("b", () -> getState("a").history.equals(getState("b").history));
+    crashSourceWhen("b", () -> hasStream("a", "b"));
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("a", "{t}updated", "{t}kept", "{t}unchanged"))
-        .containsExactly("new", "1", "old");
+        .containsExactly("new", ABSENT, "lost");
   }
 
   @ParameterizedTest
@@ -279,9 +271,11 @@ class RestoreBesideGapTest {
     sites.runForSeconds(100);
     sites.deployment.crashNode("a-1");
 
-    sites.restoreSource("b", backup, 2);
+    if (events.equals("none")) {
+      sites.deployment.startNode("a-1");
+    }
+    sites.restoreSource("b", backup, "a");
     if (!events.equals("none")) {
-      sites.setSinkPaused("b", "a", true);
       sites.runForSeconds(30);
       if (events.contains("raise")) {
         sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 9));
@@ -291,15 +285,15 @@ class RestoreBesideGapTest {
         sites.restartSite("b");
       }
       sites.runForSeconds(10);
-      sites.setSinkPaused("b", "a", false);
+      sites.deployment.startNode("a-1");
     }
-    sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "TTL item")).isEqualTo(":-1");
     assertThat(sites.listGroups("a", LOST)).contains("item");
   }
 
+  /** Bug 363. The sink has repaired the group of the lost transaction, and not all others. */
   @Test
   void lostWritesInABackupReplaceNothingAtASinkWithAGap() {
     sites = new TakeoverScript(SMALL_QUEUE);
@@ -312,24 +306,23 @@ class RestoreBesideGapTest {
     Backup backup = sites.createBackup("a");
     sites.deployment.crashNode("a-1");
     sites.writeKeys("b", "other=1");
+    sites.deployment.network.setBottleneck(
+        "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     sites.deployment.network.healAll();
-    crashSourceWhen("b", () -> sites.getReplica("c").getStore().getKeyCount() > 1);
+    crashSourceWhen("b", () -> hasRepairedGroup("c", "{t}from", "b"));
+    assertThat(getState("c").coverage.hasGap()).isTrue();
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup, "a");
     sites.removeSink("b", "a");
     sites.waitUntilStreaming("b");
 
-    List<String> values = sites.readKeys("c", "{t}from", "{t}to");
-    assertThat(values).containsExactlyInAnyOrder("item", ABSENT);
-    ExpectedFailure.assertStillFails(
-        363,
-        "values at the sink",
-        () -> assertThat(values).as("values at the sink").containsExactly("item", ABSENT));
+    assertThat(sites.readKeys("c", "{t}from", "{t}to")).containsExactly("item", ABSENT);
+    assertThat(sites.listLostKeys("b")).containsExactly("{t}from", "{t}to");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", NO_TOMBSTONES})
-  void adoptsNoLostFlushOfARejoiningSite(String settings) {
+  void continuesARejoiningSiteWholeIfNoLaterStateSurvives(String settings) {
     startTwoSites(settings);
     List.of("kept=1", "{t}kept=1", "deleted=1").forEach(write -> sites.writeKeys("a", write));
     Backup backup = sites.createBackup("a");
@@ -342,14 +335,15 @@ class RestoreBesideGapTest {
     sites.deployment.network.healAll();
     crashSourceWhen("b", () -> getState("a").incidents.export != null);
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
-    assertThat(List.of("kept", "{t}kept"))
+    assertThat(List.of("kept", "{t}kept", "deleted"))
         .flatMap(key -> sites.readKeys("b", key))
-        .containsExactly("1", "1");
+        .containsExactly(ABSENT, ABSENT, ABSENT);
   }
 
+  /** Bug 305. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void revivesNoKeyWhoseReplicatedDeleteOnlyTheFormerSourceKnows(boolean purgesLostDelete) {
@@ -369,23 +363,18 @@ class RestoreBesideGapTest {
     sites.deployment.crashNode("a-1");
     crashSourceBeforeRepairs();
 
-    sites.restoreSource("b", backup, 2);
     sites.deployment.startNode("a-1");
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.readKeys("b", "kept")).containsExactly("1");
-    assertThat(sites.readKeys("b", "unreplicated")).containsExactly(ABSENT);
-    List<String> values = sites.readKeys("b", "deleted");
-    ExpectedFailure.assertStillFailsIf(
-        purgesLostDelete,
-        305,
-        "deleted key",
-        () -> assertThat(values).as("deleted key").containsExactly(ABSENT));
+    assertThat(sites.readKeys("b", "deleted")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("b", "kept")).containsExactly(purgesLostDelete ? ABSENT : "1");
+    assertThat(sites.readKeys("b", "unreplicated")).containsExactly("1");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "purged tombstone", "paused"})
-  void adoptsTheReplicatedWritesOfAFormerSourceButNotItsLostWrites(String condition) {
+  @ValueSource(strings = {"none", "purged tombstone", "ignored"})
+  void keepsOrListsEveryWriteOfAFormerSource(String condition) {
     sites =
         new TakeoverScript(
             SMALL_QUEUE
@@ -411,27 +400,35 @@ class RestoreBesideGapTest {
     sites.deployment.crashNode("a-1");
     crashSourceBeforeRepairs();
 
-    sites.restoreSource("b", backup, 2);
-    if (condition.equals("paused")) {
-      sites.setSinkPaused("b", "a", true);
-      sites.runForSeconds(30);
+    boolean ignored = condition.equals("ignored");
+    if (ignored) {
+      sites.restoreSource("b", backup, "a");
       sites.restartSite("b");
-      sites.runForSeconds(10);
-      sites.setSinkPaused("b", "a", false);
+      sites.deployment.startNode("a-1");
+    } else {
+      sites.deployment.startNode("a-1");
+      sites.restoreSource("b", backup);
     }
-    sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.readKeys("c", "{t}deleted", "{t}updated", "{t}from", "{t}to"))
-        .containsExactly(ABSENT, "new", ABSENT, "item");
-    assertThat(sites.readKeys("c", "{t}kept", "{t}unchanged", "{t}created"))
-        .containsExactly("1", "old", ABSENT);
-    assertThat(sites.listWrites("a", LOST))
-        .map(write -> new String(write.key(), UTF_8))
-        .containsExactlyInAnyOrder("{t}created", "{t}kept", "{t}unchanged");
+    List<String> keys =
+        List.of(
+            "{t}created",
+            "{t}deleted",
+            "{t}from",
+            "{t}kept",
+            "{t}to",
+            "{t}unchanged",
+            "{t}updated");
+    assertThat(sites.readKeys("c", keys.toArray(String[]::new)))
+        .isEqualTo(
+            ignored
+                ? List.of(ABSENT, "1", "item", "1", "none", "old", "old")
+                : List.of("lost", ABSENT, ABSENT, ABSENT, "item", "lost", "new"));
+    assertThat(sites.listLostKeys("a")).isEqualTo(ignored ? keys : List.of());
   }
 
-  /** The lost delete of a transactional key is offered with the replicated writes of its slot. */
+  /** Bug 305. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostExpiryOfATransactionalKeyDeletesNoRenewedKey(boolean hasLostTransaction) {
@@ -451,33 +448,24 @@ class RestoreBesideGapTest {
         "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
     crashSourceWhen("b", () -> sites.runTransaction("c", "TTL {t}item").equals(":-1"));
-    assertThat(sites.readKeys("c", "{t}first")).containsExactly(ABSENT);
+    assertThat(getState("c").coverage.hasGap()).isTrue();
     sites.runForSeconds(100);
     sites.deployment.crashNode("a-1");
 
-    sites.restoreSource("b", backup, 2);
     sites.deployment.startNode("a-1");
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "TTL {t}item")).isEqualTo(":-1");
     assertThat(sites.readKeys("c", "{t}owner")).containsExactly("1");
-    List<String> values = sites.readKeys("c", "{t}first", "{t}second");
-    assertThat(values.getFirst()).isEqualTo(values.getLast());
-    ExpectedFailure.assertStillFailsIf(
-        hasLostTransaction,
-        305,
-        "replicated transaction",
-        () -> assertThat(values).as("replicated transaction").containsExactly("1", "1"));
-    if (hasLostTransaction) {
-      assertThat(sites.listWrites("a", LOST))
-          .map(write -> new String(write.key(), UTF_8))
-          .contains("{t}first", "{t}second", "{t}owner");
-    }
+    assertThat(sites.readKeys("c", "{t}first", "{t}second")).containsExactly("1", "1");
+    assertThat(sites.listLostKeys("a"))
+        .isEqualTo(hasLostTransaction ? List.of("{t}item", "{t}owner") : List.of("{t}item"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"flush", "delete", "write"})
-  void adoptsNoLostWriteWithAReplicatedTransaction(String lostCommand) {
+  void splitsNoReplicatedTransactionOfAFormerSource(String lostCommand) {
     sites = new TakeoverScript(SMALL_QUEUE);
     sites.writeKeys("a", "{t}session=1");
     Backup backup = sites.createBackup("a");
@@ -496,25 +484,22 @@ class RestoreBesideGapTest {
     sites.deployment.crashNode("a-1");
     crashSourceBeforeRepairs();
 
-    sites.restoreSource("b", backup, 2);
     sites.deployment.startNode("a-1");
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.readKeys("c", "{t}gold", "{t}items"))
-        .isIn(List.of("1", "1"), List.of("2", "2"));
-    List<String> values = sites.readKeys("c", "{t}session", "{t}token");
-    assertThat(values).containsExactlyInAnyOrder("1", ABSENT);
-    ExpectedFailure.assertStillFails(
-        305,
-        "replicated transaction",
-        () -> assertThat(values).as("replicated transaction").containsExactly(ABSENT, "1"));
-    assertThat(sites.listWrites("a", LOST))
-        .map(write -> new String(write.key(), UTF_8))
-        .contains("{t}gold", "{t}items", "{t}session");
+    assertThat(sites.readKeys("c", "{t}gold", "{t}items", "{t}session", "{t}token"))
+        .isEqualTo(
+            switch (lostCommand) {
+              case "flush" -> List.of(ABSENT, ABSENT, ABSENT, ABSENT);
+              case "delete" -> List.of(ABSENT, "2", ABSENT, "1");
+              default -> List.of("lost", "2", ABSENT, "1");
+            });
+    assertThat(sites.listLostKeys("a")).isEmpty();
   }
 
   @Test
-  void adoptsATransactionThatAFormerSourceHasShownAsASink() {
+  void keepsATransactionThatAFormerSourceHasShownAsASink() {
     sites = new TakeoverScript(SMALL_QUEUE);
     sites.writeKeys("a", "{t}gold=1", "{t}item=1");
     Backup backup = sites.createBackup("a");
@@ -528,57 +513,43 @@ class RestoreBesideGapTest {
     sites.cutSites("b");
     sites.writeKeys("b", "{t}x=lost", "{t}y=lost");
     sites.deployment.crashNode("b-1");
-    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").promoteSite(false, 0));
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").forcePromotion(false, 0));
     sites.deployment.hosts.get("a-1").process.stopBackgroundTasks();
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> getState("c").history.equals(getState("a").history));
+    crashSourceWhen("a", () -> hasStream("c", "a"));
 
-    sites.restoreSource("a", backup, 3);
     sites.deployment.startNode("b-1");
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
     assertThat(sites.readKeys("b", "{t}gold", "{t}item")).containsExactly("2", ABSENT);
   }
 
-  /** With {@code keysInBackup}, the sink repeats its offer after some of them are replaced. */
+  /** Bug 424. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesNoSiteIfTheSinkHasPurgedTombstonesInItsGap(boolean keysInBackup) {
-    Backup backup = crashSuccessorAfterAPurgeInTheGap(keysInBackup, /* hasLostWrite= */ true);
-
-    sites.restoreSource("b", backup, 2);
+  @CsvSource({"false,false", "false,true", "true,true"})
+  void combinesAFormerSourceWithASinkThatHasPurgedTombstonesInItsGap(
+      boolean keysInBackup, boolean hasLostWrite) {
+    Backup backup = crashSuccessorAfterAPurgeInTheGap(keysInBackup, hasLostWrite);
+    sites.deployment.startNode("a-1");
+    sites.loadSource("b", backup);
     sites.deployment.network.setBottleneck(
         "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
-    sites.deployment.startNode("a-1");
-    if (keysInBackup) {
-      sites.runForSeconds(8);
-      assertThat(getState("b").learner).isTrue();
-      sites.deployment.network.resetConnections("b-1", "c-1");
-    }
+
+    var promotion =
+        sites
+            .deployment
+            .getOperations("b-1")
+            .runPromotion(PromotionOptions.createRestore(0, false, List.of()));
+    sites.runForSeconds(8);
+    assertThat(getState("b").learner).isTrue();
+    sites.deployment.network.resetConnections("b-1", "c-1");
+    sites.deployment.network.resetConnections("b-1", "a-1");
+    sites.deployment.awaitResult(promotion);
     sites.waitUntilStreaming("b");
 
-    List<String> lostKeys =
-        sites.listWrites("a", LOST).stream().map(write -> new String(write.key(), UTF_8)).toList();
-    assertThat(KEYS)
-        .as("keys whose replicated write is neither kept nor listed")
-        .noneMatch(
-            key ->
-                !lostKeys.contains(key)
-                    && List.of("old", ABSENT).containsAll(sites.readKeys("c", key)));
+    assertThat(KEYS).allMatch(key -> sites.readKeys("c", key).getFirst().length() > 30_000);
     assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
-  }
-
-  /** A former source without a lost write offers like an ordinary sink. */
-  @Test
-  void refusesNoSinkWithAGapBesideALosslessFormerSource() {
-    Backup backup =
-        crashSuccessorAfterAPurgeInTheGap(/* keysInBackup= */ false, /* hasLostWrite= */ false);
-
-    sites.restoreSource("b", backup, 2);
-    sites.deployment.startNode("a-1");
-
-    ExpectedFailure.assertStillFails(
-        424, "c cannot be replicated to", () -> sites.waitUntilStreaming("b"));
   }
 
   /** Gives site c a tombstone horizon in site b's epoch, and returns a backup of site a. */
@@ -601,7 +572,7 @@ class RestoreBesideGapTest {
         "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
     sites.deployment.network.healAll();
     sites.deployment.simulator.runUntil(
-        () -> getState("c").history.equals(getState("b").history), CoreDeployment.TIMEOUT);
+        () -> hasRepairedGroup("c", "deleted", "b"), CoreDeployment.TIMEOUT);
     sites.writeKeys("b", "deleted");
     crashSourceWhen(
         "b", () -> sites.getReplica("c").getAppliedState().purgedThrough().isAfter(Version.ZERO));
@@ -613,7 +584,7 @@ class RestoreBesideGapTest {
   private void crashSourceBeforeRepairs() {
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
     sites.deployment.network.healAll();
-    crashSourceWhen("b", () -> getState("c").history.equals(getState("b").history));
+    crashSourceWhen("b", () -> hasStream("c", "b"));
   }
 
   private void startTwoSites(String settings) {
@@ -638,6 +609,32 @@ class RestoreBesideGapTest {
         .forEach(other -> sites.deployment.network.resetConnections(node, other));
     sites.deployment.crashNode(node);
     sites.cutSites(source);
+  }
+
+  /**
+   * Returns those of {@link #KEYS} that are in the exact state of {@code site}, even if it serves
+   * no reads.
+   */
+  private List<String> listPublishedKeys(String site) {
+    Replica replica = sites.getReplica(site);
+    PartitionView view = PublishedView.createView(replica.getStore(), replica.getAppliedState());
+    return KEYS.stream()
+        .filter(
+            key ->
+                view.getMetadata(new Key(key.getBytes(UTF_8))) instanceof KeyMetadata metadata
+                    && !metadata.isTombstone())
+        .toList();
+  }
+
+  private boolean hasStream(String sink, String source) {
+    return sites.getReplica(sink).getAppliedState().position().epoch() == getState(source).epoch;
+  }
+
+  private boolean hasRepairedGroup(String sink, String key, String source) {
+    return new GroupPositions(getState(sink), sites.getReplica(sink).getAppliedState())
+            .getPosition(new Key(key.getBytes(UTF_8)).getSlotGroup())
+            .getEpoch()
+        == getState(source).epoch;
   }
 
   private ReplicationState getState(String site) {

@@ -1,13 +1,14 @@
 package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.testing.ExpectedFailure;
+import io.headwater.replication.state.WriteSelection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,33 +34,22 @@ final class RestoreMembershipTest {
     deployment.wipeNode("a-1");
     sites.runForSeconds(20);
 
-    sites.restoreEmptySource("a", backup, 0);
-    sites.runForSeconds(20);
+    sites.loadBackup("a", backup, /* asSource= */ true);
+    sites.promoteRestoredSite("a");
 
     assertThat(sites.readKeys("a", "key")).containsExactly("new");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void earlierAdditionDoesNotCancelARemoval(boolean removeBeforeRestore) {
+  @Test
+  void earlierAdditionDoesNotCancelARemovalAfterTheRestore() {
     removeSink("c");
     addSink("c");
     Backup backup = sites.createBackup("a");
-    deployment.crashNode("b-1");
     deployment.crashNode("c-1");
-    deployment.wipeNode("a-1");
-    sites.runForSeconds(5);
 
-    if (removeBeforeRestore) {
-      removeSink("c");
-      deployment.startNode("b-1");
-      sites.runForSeconds(20);
-      sites.restoreEmptySource("a", backup, 0);
-    } else {
-      sites.restoreEmptySource("a", backup, 0);
-      removeSink("c");
-      deployment.startNode("b-1");
-    }
+    sites.restoreSource("a", backup, "c");
+    sites.runForSeconds(20);
+    removeSink("c");
     sites.runForSeconds(20);
 
     assertThat(deployment.getStatus("a-1").sinks()).map(SiteStatus.Sink::name).containsExactly("b");
@@ -84,11 +74,11 @@ final class RestoreMembershipTest {
     deployment.startNode("b-1");
     sites.runForSeconds(20);
 
-    sites.restoreEmptySource("a", backup, 0);
-    sites.runForSeconds(20);
+    sites.loadBackup("a", backup, /* asSource= */ true);
+    assertRefusedWithoutSiteC();
 
-    assertThat(sites.readKeys("a", "key")).isEmpty();
     deployment.startNode("c-1");
+    sites.promoteRestoredSite("a");
     sites.waitUntilStreaming("a");
     assertThat(sites.readKeys("a", "key")).containsExactly("new");
   }
@@ -106,8 +96,9 @@ final class RestoreMembershipTest {
     assertThat(result.sinks()).contains("d");
   }
 
+  /** Bug 43. Nothing that survives names the sink, so the restore cannot ask it. */
   @Test
-  void restoreWaitsForAnUnreachableSinkThatWasAddedAfterTheBackup() {
+  void sinkThatNoSiteKnowsListsAndRefusesItsNewerKeysOnceItIsAdded() {
     removeSink("c");
     sites.writeKeys("a", "key=old");
     Backup backup = sites.createBackup("a");
@@ -123,11 +114,22 @@ final class RestoreMembershipTest {
         "a-1", configText.substring(0, configText.indexOf("[[replication.sites]]")));
     deployment.siteMarkers.remove("a-1");
 
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup);
     sites.runForSeconds(20);
 
-    ExpectedFailure.assertStillFails(
-        43, "[\"old\"]", () -> assertThat(sites.readKeys("a", "key")).isEmpty());
+    deployment.startNode("c-1");
+    sites.runForSeconds(20);
+    assertThat(sites.readKeys("c", "key")).containsExactly("new");
+
+    addSink("c");
+    sites.waitUntilStreaming("a");
+
+    assertThat(sites.runTransaction("c", "GET key")).startsWith("-DIVERGED");
+    deployment.awaitResult(sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, false));
+    sites.runForSeconds(5);
+    assertThat(List.of("a", "c"))
+        .flatMap(site -> sites.readKeys(site, "key"))
+        .containsExactly("new", "new");
   }
 
   /** A restart soon after the sink's return loses its first gossip message; 0 omits the restart. */
@@ -143,7 +145,7 @@ final class RestoreMembershipTest {
     sites.runForSeconds(5);
     deployment.crashNode("c-1");
     deleteLastConfiguredSite();
-    sites.restoreSource("a", backup, 0);
+    sites.loadSource("a", backup);
 
     deployment.startNode("b-1");
     if (restartDelayMillis > 0) {
@@ -151,12 +153,9 @@ final class RestoreMembershipTest {
       sites.restartSite("a");
     }
 
-    for (int step = 0; step < 4000; step++) {
-      assertThat(sites.readKeys("a", "key")).isEmpty();
-      deployment.simulator.runFor(Duration.ofMillis(5));
-    }
-    assertThat(deployment.getStatus("a-1").promotion().lossWindow().sourceFenced()).isFalse();
+    assertRefusedWithoutSiteC();
     deployment.startNode("c-1");
+    sites.promoteRestoredSite("a");
     sites.waitUntilStreaming("a");
     assertThat(sites.readKeys("a", "key")).containsExactly("new");
     assertThat(deployment.getStatus("a-1").promotion().lossWindow().sourceFenced()).isTrue();
@@ -178,6 +177,12 @@ final class RestoreMembershipTest {
         deployment.awaitResult(deployment.getOperations("a-1").getCopyOperations().listSites());
 
     assertThat(siteList.unlisted()).isEqualTo(removed ? List.of() : List.of("c"));
+  }
+
+  private void assertRefusedWithoutSiteC() {
+    assertThatThrownBy(() -> sites.promoteRestoredSite("a"))
+        .hasMessageContainingAll("c does not answer", "--ignore-site c");
+    assertThat(sites.readKeys("a", "key")).isEmpty();
   }
 
   private void deleteLastConfiguredSite() {

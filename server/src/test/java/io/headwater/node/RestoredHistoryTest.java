@@ -1,17 +1,16 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
-import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
+import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.config.Address;
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
-import io.headwater.testing.ExpectedFailure;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -26,16 +25,11 @@ class RestoredHistoryTest {
   private TakeoverScript sites = new TakeoverScript("");
 
   @ParameterizedTest
-  @CsvSource({"b,false,3", "c,false,3", "b,true,3", "c,true,3", "c,false,0"})
-  void failoverDuringTheFullsyncAfterARestoreRefusesNoSink(
-      String target, boolean switchesSource, int aboveEpoch) {
+  @CsvSource({"b,false", "c,false", "b,true", "c,true"})
+  void failoverDuringTheFullsyncAfterARestoreLosesNothing(String target, boolean switchesSource) {
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
-    if (aboveEpoch == 0) {
-      promoteSite("b");
-      promoteSite("a");
-    }
-    sites.removeSink("a", "c");
+    sites.cutSites("c");
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
     keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
     if (switchesSource) {
@@ -44,26 +38,19 @@ class RestoredHistoryTest {
     }
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(10);
-    if (aboveEpoch == 0) {
-      // The restore starts below the epoch of the removal, and has to raise its epoch.
-      sites.cutSites("c");
-      var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
-      sites.deployment.awaitResult(
-          sites.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
-      sites.runForSeconds(5);
-    }
-    sites.restoreSource("a", backup, aboveEpoch);
+
+    sites.restoreSource("a", backup);
     crashSourceDuringFullsync();
     assertThat(sites.getReplica("c").getStore().getKeyCount()).isLessThan(keys.size());
 
-    sites.promoteIsolatedSite(target);
-    sites.healLinksExcept("a");
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations(target + "-1").promoteSite(false, 0));
     sites.removeSink(target, "a");
     sites.waitUntilStreaming(target);
 
     assertThat(keys).allMatch(key -> sites.readKeys(target, key).equals(List.of(createValue(key))));
     assertThat(sites.readKeys(target, "deleted")).containsExactly(ABSENT);
-    assertThat(listConflicts(target)).isEmpty();
+    assertThat(List.of("b", "c")).flatMap(sites::listLostKeys).isEmpty();
   }
 
   @ParameterizedTest
@@ -77,18 +64,19 @@ class RestoredHistoryTest {
     sites.healLinks("b");
     sites.discardWrites("a", WriteSelection.DEFAULT);
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(readAllKeys("c")).containsExactly("old", "old", "item", ABSENT);
-    assertThat(listConflicts("b"))
+    assertThat(listLostRecords("b"))
         .contains("changed=new", "{t}to=item")
-        .hasSize(settings.isEmpty() ? 4 : 2);
+        .contains("deleted=" + ABSENT, "{t}from=" + ABSENT)
+        .hasSize(4);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void sinkThatHasShownTheLostWritesOfABackupKeepsThem(boolean paused) {
+  void sinkThatHasShownTheLostWritesOfABackupRefusesTheirKeys(boolean ignored) {
     writeOldKeys();
     sites.cutSites("b");
     Backup backup = createBackupWithNewKeys();
@@ -96,50 +84,58 @@ class RestoredHistoryTest {
     sites.deployment.crashNode("c-1");
     sites.healLinksExcept("c");
 
-    sites.restoreSource("b", backup, 2);
-    sites.setSinkPaused("b", "c", paused);
-    sites.runForSeconds(20);
+    sites.loadSource("b", backup);
+    if (ignored) {
+      sites.promoteRestoredSite("b", "c");
+    }
     sites.deployment.startNode("c-1");
-    sites.setSinkPaused("b", "c", false);
+    sites.promoteRestoredSite("b");
     sites.waitUntilStreaming("b");
+
+    assertThat(List.of("changed", "deleted", "{t}from", "{t}to"))
+        .allMatch(key -> sites.runTransaction("c", "GET " + key).startsWith("-DIVERGED"));
+    sites.deployment.awaitResult(
+        sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, false));
+    sites.runForSeconds(5);
 
     assertThat(readAllKeys("c")).containsExactly("new", ABSENT, ABSENT, "item");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "c"})
-  void undecidableKeyRefusesTheStaleSinkInEitherOrder(String lateSink) {
+  void removedSinkSuppliesNothingInEitherOrder(String lateSink) {
     Backup backup = sites.createBackup("a");
     writeOldKeys();
     sites.cutSites("b");
     sites.writeKeys("a", "undecidable=1");
     sites.promoteIsolatedSite("b");
-    sites.removeSink("b", "c");
     sites.healLinksExcept("c");
+    sites.removeSink("b", "c");
     sites.discardWrites("a", WriteSelection.DEFAULT);
     sites.writeKeys("b", "deleted");
     sites.runForSeconds(10);
 
     sites.deployment.crashNode(lateSink + "-1");
-    sites.restoreSource("b", backup, 2);
-    sites.runForSeconds(20);
+    sites.loadSource("b", backup);
+    assertThatThrownBy(() -> sites.promoteRestoredSite("b"))
+        .hasMessageContaining(lateSink + " does not answer");
     sites.deployment.startNode(lateSink + "-1");
+    sites.promoteRestoredSite("b");
 
-    sites.waitForStatus(
-        "b", status -> status.sinks().getLast().progress().cause().contains("key undecidable;"));
-    sites.removeSink("b", "c");
     sites.waitUntilStreaming("b");
     assertThat(readAllKeys("b")).containsExactly("old", ABSENT, "item", ABSENT);
-    assertThat(listConflicts("b")).containsExactly("undecidable=1");
+    assertThat(sites.readKeys("b", "undecidable")).containsExactly(ABSENT);
+    assertThat(sites.readKeys("c", "undecidable")).containsExactly("1");
   }
 
+  /** Bug 216. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failoverDuringTheFullsyncAfterARestoreRefusesNoResumedSink(boolean switchesSource) {
+  void failoverAfterARestoreKeepsWhatAPausedSinkHolds(boolean switchesSource) {
     sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
-    sites.removeSink("a", "c");
+    sites.cutSites("c");
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
     keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
     if (switchesSource) {
@@ -148,35 +144,21 @@ class RestoredHistoryTest {
     }
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(10);
-    sites.deployment.crashNode("b-1");
-    sites.restoreSource("a", backup, 3);
     sites.setSinkPaused("a", "b", true);
-    sites.runForSeconds(20);
-    sites.deployment.startNode("b-1");
-    sites.setSinkPaused("a", "b", false);
+    sites.restoreSource("a", backup);
     crashSourceDuringFullsync();
 
-    sites.promoteIsolatedSite("c");
-    sites.healLinksExcept("a");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
 
-    long keyCount = sites.getReplica("c").getStore().getKeyCount();
-    assertThat(keyCount + sites.listWrites("c", CONFLICT).size())
-        .as("adopted or listed keys")
-        .isEqualTo(keys.size());
-    ExpectedFailure.assertStillFailsIf(
-        switchesSource,
-        216,
-        "adopted keys",
-        () -> {
-          assertThat(keyCount).as("adopted keys").isEqualTo(keys.size());
-          assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
-          sites.removeSink("c", "a");
-          sites.waitUntilStreaming("c");
-        });
+    assertThat(sites.getReplica("c").getStore().getKeyCount()).isEqualTo(keys.size());
+    assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
+    sites.removeSink("c", "a");
+    sites.waitUntilStreaming("c");
   }
 
+  /** Bug 273. */
   @Test
-  void lostWritesInABackupReplaceNothingAtSinksThatWerePaused() {
+  void lostWritesInABackupReplaceNothingAtIgnoredSinks() {
     writeOldKeys();
     sites.cutSites("a");
     Backup backup = createBackupWithNewKeys();
@@ -184,29 +166,32 @@ class RestoredHistoryTest {
     sites.healLinks("b");
     List<String> sinks = List.of("a", "c");
     sinks.forEach(sink -> sites.deployment.crashNode(sink + "-1"));
-    sites.restoreSource("b", backup, 2);
-    sinks.forEach(sink -> sites.setSinkPaused("b", sink, true));
-    sites.waitForStatus("b", status -> status.acceptingWrites());
+    sites.loadSource("b", backup);
+    assertThatThrownBy(() -> sites.promoteRestoredSite("b"))
+        .hasMessageContaining("--ignore-site a --ignore-site c");
+    sites.deployment.awaitResult(
+        sites
+            .deployment
+            .getOperations("b-1")
+            .runPromotion(PromotionOptions.createRestore(2, /* force= */ false, sinks)));
 
     sinks.forEach(sink -> sites.deployment.startNode(sink + "-1"));
-    sinks.forEach(sink -> sites.setSinkPaused("b", sink, false));
     sites.waitUntilStreaming("b");
 
-    ExpectedFailure.assertStillFails(
-        273,
-        "values at the sink",
-        () ->
-            assertThat(readAllKeys("c"))
-                .as("values at the sink")
-                .containsExactly("old", "old", "item", ABSENT));
+    assertThat(List.of("changed", "deleted", "{t}from", "{t}to"))
+        .allMatch(key -> sites.runTransaction("c", "GET " + key).startsWith("-DIVERGED"));
+    sites.deployment.awaitResult(
+        sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true));
+    sites.runForSeconds(5);
+    assertThat(readAllKeys("c")).containsExactly("old", "old", "item", ABSENT);
   }
 
   @ParameterizedTest
   @CsvSource({"0,0", "1,0", "0,1", "1,1"})
-  void restoreRepeatsNoLostReplayableWrite(int incrementBeforeCut, int incrementAfterFailover) {
+  void restoreRepeatsNoLostIncrementOrExpiry(int incrementBeforeCut, int incrementAfterFailover) {
     List.of("expiring=old", "counter=10").forEach(key -> sites.writeKeys("a", key));
     sites.runForSeconds(5);
-    // Sources record replayable writes while they await the offer of site c.
+
     sites.deployment.crashNode("c-1");
     sites.promoteIsolatedSite("b");
     sites.healLinksExcept("c");
@@ -228,7 +213,7 @@ class RestoredHistoryTest {
     sites.waitUntilStreaming("a");
     sites.discardWrites("b", WriteSelection.DEFAULT);
 
-    sites.restoreSource("a", backup, 3);
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
     for (String site : List.of("a", "b", "c")) {
@@ -237,9 +222,7 @@ class RestoredHistoryTest {
       assertThat(sites.runTransaction(site, "GET counter"))
           .isEqualTo(String.valueOf(10 + incrementBeforeCut + incrementAfterFailover));
     }
-    assertThat(sites.listWrites("a", CONFLICT))
-        .map(write -> new String(write.key(), UTF_8))
-        .containsExactlyInAnyOrder("expiring", "counter", "created");
+    assertThat(sites.listLostKeys("a")).containsExactlyInAnyOrder("expiring", "counter", "created");
   }
 
   @Test
@@ -254,7 +237,8 @@ class RestoredHistoryTest {
     keys.forEach(key -> sites.runTransaction("b", "EXPIREAT " + key + " 4000000000"));
     sites.runForSeconds(5);
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup, "a");
+    sites.runForSeconds(5);
     sites.removeSink("b", "a");
     sites.waitUntilStreaming("b");
 
@@ -262,39 +246,23 @@ class RestoredHistoryTest {
         .map(key -> sites.runTransaction("c", "EXPIRETIME " + key))
         .containsOnly(":4000000000");
     assertThat(sites.runTransaction("c", "GET changed")).isEqualTo("old");
-    assertThat(sites.listGroups("b", CONFLICT))
-        .containsExactly("changed", "deleted", "{t}from", "{t}to");
+    assertThat(sites.listLostKeys("b")).containsExactly("changed", "deleted", "{t}from", "{t}to");
   }
 
-  @Test
-  void statusNamesTheSinkThatDelaysAnAdoption() {
-    Backup backup = sites.createBackup("a");
-    writeOldKeys();
-    sites.deployment.crashNode("c-1");
-
-    sites.restoreSource("a", backup, 0);
-
-    sites.waitForStatus(
-        "a",
-        status -> status.sinks().getFirst().progress().cause().contains("wait for those of c"));
-  }
-
-  /** Crashes site a once it streams to site b, and site c has inherited a tombstone horizon. */
+  /** Crashes site a once site c has published a slot group of its epoch. */
   private void crashSourceDuringFullsync() {
-    for (String sink : List.of("b-1", "c-1")) {
-      sites.deployment.network.setBottleneck(
-          "a-1", sink, new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
-    }
+    sites.deployment.network.setBottleneck(
+        "a-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     sites.deployment.simulator.runUntil(
         () ->
-            sites.getReplica("b").getAppliedState().position().epoch()
+            sites.getReplica("c").getAppliedState().position().epoch()
                     == sites.getReplica("a").getAppliedState().position().epoch()
                 && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
-                    .getInheritedHorizon()
-                    .isAfter(Version.ZERO),
+                        .coverage
+                        .getCurrentFraction()
+                    > 0,
         CoreDeployment.TIMEOUT);
     // The reset drops the repairs that are still in the bottleneck.
-    sites.deployment.network.resetConnections("a-1", "b-1");
     sites.deployment.network.resetConnections("a-1", "c-1");
     sites.deployment.crashNode("a-1");
     sites.cutSites("a");
@@ -327,11 +295,11 @@ class RestoredHistoryTest {
 
   private void promoteSite(String site) {
     sites.deployment.awaitResult(sites.deployment.getOperations(site + "-1").promoteSite(false, 0));
-    sites.waitUntilStreaming(site);
+    sites.runForSeconds(10);
   }
 
-  private List<String> listConflicts(String site) {
-    return sites.listWrites(site, CONFLICT).stream()
+  private List<String> listLostRecords(String site) {
+    return sites.listWrites(site, LOST).stream()
         .map(
             write ->
                 new String(write.key(), UTF_8) + "=" + TakeoverScript.decodeValue(write.record()))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.config.NodeConfig;
 import io.headwater.testing.ExpectedFailure;
 import java.nio.file.Path;
@@ -20,12 +21,19 @@ final class RestoredLossWindowTest {
   void windowOfARestoreCoversASiteThatWasPromotedBeforeTheBackup() {
     script.cutSites("b");
     script.deployment.awaitResult(
-        script.deployment.getOperations(TakeoverScript.getNode("b")).promoteSite(false, 0));
+        script.deployment.getOperations(TakeoverScript.getNode("b")).forcePromotion(false, 0));
     Instant firstWriteTime = writeAtSite("b");
     TakeoverScript.Backup backup = script.createBackup("a");
 
-    script.restoreSource("a", backup, 5);
+    script.deployment.crashNode("b-1");
+    script.loadSource("a", backup);
     script.cutSites("b");
+    script.deployment.startNode("b-1");
+    script.deployment.awaitResult(
+        script
+            .deployment
+            .getOperations("a-1")
+            .runPromotion(PromotionOptions.createRestore(5, /* force= */ false, List.of("b"))));
     Instant lastWriteTime = writeAtSite("b");
 
     assertThat(getWindow().sourceFenced()).isFalse();
@@ -42,7 +50,7 @@ final class RestoredLossWindowTest {
     Instant writeTime = removeUnfencedSource();
     TakeoverScript.Backup backup = script.createBackup("a");
 
-    script.restoreSource("a", backup, 0);
+    script.restoreSource("a", backup);
     script.waitUntilStreaming("a");
 
     assertThat(getWindow().sourceFenced()).isTrue();
@@ -73,7 +81,7 @@ final class RestoredLossWindowTest {
       script.deployment.wipeNode("b-1");
     }
 
-    script.restoreSource("a", backup, 5);
+    script.restoreSource("a", backup);
     script.waitUntilStreaming("a");
 
     ExpectedFailure.assertStillFailsIf(

@@ -3,9 +3,11 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandTable;
 import io.headwater.command.Invocation;
@@ -128,6 +130,14 @@ final class TakeoverScript {
         : List.of();
   }
 
+  /** Returns the sorted keys that {@code site} lists as lost writes. */
+  List<String> listLostKeys(String site) {
+    return listWrites(site, UnresolvedWrite.Kind.LOST).stream()
+        .map(write -> new String(write.key(), UTF_8))
+        .sorted()
+        .toList();
+  }
+
   /** Cuts off {@code sites}, and waits until their connections have timed out. */
   void cutSites(String... sites) {
     Arrays.stream(sites).forEach(deployment::cutSite);
@@ -172,29 +182,42 @@ final class TakeoverScript {
         deployment.awaitResult(BackupSnapshot.openSnapshot(replica)));
   }
 
-  /** Replaces the disk of {@code site}, and restores {@code backup} there as the source. */
-  void restoreSource(String site, Backup backup, int aboveEpoch) {
+  /**
+   * Replaces the disk of {@code site}, heals all links, and restores {@code backup} there as the
+   * source.
+   */
+  PromotionReport restoreSource(String site, Backup backup, String... ignoredSites) {
+    loadSource(site, backup);
+    return promoteRestoredSite(site, ignoredSites);
+  }
+
+  /** Like {@link #restoreSource}, without the promotion. */
+  void loadSource(String site, Backup backup) {
     deployment.cutSite(site);
     deployment.wipeNode(getNode(site));
     runForSeconds(5);
-    restoreEmptySource(site, backup, aboveEpoch);
+    loadBackup(site, backup, /* asSource= */ true);
   }
 
-  /** Restores {@code backup} at the empty {@code site} as the source, and heals all links. */
-  void restoreEmptySource(String site, Backup backup, int aboveEpoch) {
-    restoreEmptySite(site, backup, /* asSource= */ true, aboveEpoch);
+  PromotionReport promoteRestoredSite(String site, String... ignoredSites) {
+    return deployment.awaitResult(
+        deployment
+            .getOperations(getNode(site))
+            .runPromotion(
+                PromotionOptions.createRestore(0, /* force= */ false, List.of(ignoredSites))));
   }
 
-  void restoreEmptySite(String site, Backup backup, boolean asSource, int aboveEpoch) {
+  /** Loads {@code backup} at the empty {@code site}, and heals all links. */
+  void loadBackup(String site, Backup backup, boolean asSource) {
     DataOperations operations = deployment.getOperations(getNode(site)).getDataOperations();
     List<PartitionBackup> partitions = backup.partitions;
-    long backupEpoch = partitions.getFirst().descriptor().position().epoch();
-    DataOperations.RestorePlan plan =
-        deployment.awaitResult(
-            operations.beginRestore(
-                new DataOperations.BeginRequest(
-                    1, partitions.size(), asSource, backupEpoch, aboveEpoch)));
-    for (int partition = 0; partition < partitions.size(); partition++) {
+    List<Integer> remaining =
+        deployment
+            .awaitResult(
+                operations.beginRestore(
+                    new DataOperations.BeginRequest(1, partitions.size(), asSource)))
+            .partitions();
+    for (int partition : remaining) {
       partitions.get(partition).copyTo(getReplica(site, partition), 1);
       deployment.awaitResult(
           operations.installRestore(
@@ -202,10 +225,8 @@ final class TakeoverScript {
     }
     deployment.network.healAll();
     runForSeconds(10);
-    for (int partition = 0; partition < partitions.size(); partition++) {
-      var finish =
-          new RestoreStep.Finish(
-              1, partitions.get(partition).descriptor(), asSource, plan.ownEpoch());
+    for (int partition : remaining) {
+      var finish = new RestoreStep.Finish(1, partitions.get(partition).descriptor());
       deployment.awaitResult(
           operations.finishRestore(new DataOperations.FinishRequest(partition, finish)));
     }

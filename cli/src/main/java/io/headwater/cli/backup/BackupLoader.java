@@ -35,11 +35,10 @@ public final class BackupLoader {
   }
 
   /**
-   * Checks every file before it changes the site's state, and loads all partitions before it puts
-   * any into service. After a failure it may be repeated.
+   * Checks every file before it changes the site's state, and loads all partitions before it
+   * finishes any. After a failure it may be repeated.
    */
-  public ReplicaCopier.Totals restoreSite(
-      boolean asSource, int aboveEpoch, List<String> ignoredSites)
+  public ReplicaCopier.Totals loadBackup(boolean asSource, List<String> ignoredSites)
       throws IOException, InterruptedException {
     if (asSource) {
       requireKnownSites(ignoredSites);
@@ -47,9 +46,7 @@ public final class BackupLoader {
     var verifier = new BackupVerifier(transfer, directory);
     // The sign keeps an interrupted restore from being resumed in the other role.
     long restoreId = asSource ? manifest.backupId() : -manifest.backupId();
-    var request =
-        new BeginRequest(
-            restoreId, manifest.partitions().size(), asSource, manifest.getEpoch(), aboveEpoch);
+    var request = new BeginRequest(restoreId, manifest.partitions().size(), asSource);
     if (manifest.hasChunkFiles()) {
       verifier.verifyChecksums(manifest);
       loadSite(
@@ -72,7 +69,7 @@ public final class BackupLoader {
   }
 
   /**
-   * A source adopts only from sites that it knows. The backup has no addresses to add them with,
+   * A promotion asks only sites that it knows. The backup has no addresses to add them with,
    * because a restore into another deployment must not dial the sites of this one.
    */
   private void requireKnownSites(List<String> ignoredSites)
@@ -100,9 +97,7 @@ public final class BackupLoader {
           plan.partitions(),
           partition -> {
             BackupDescriptor descriptor = manifest.partitions().get(partition).descriptor();
-            var finish =
-                new RestoreStep.Finish(
-                    request.restoreId(), descriptor, request.asSource(), plan.ownEpoch());
+            var finish = new RestoreStep.Finish(request.restoreId(), descriptor);
             transfer.runWithRetries(
                 _ ->
                     site.callEntryNode(

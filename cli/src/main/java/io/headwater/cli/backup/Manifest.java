@@ -37,7 +37,8 @@ public record Manifest(
    */
   public record Partition(BackupDescriptor descriptor, long fileBytes, String sha256) {}
 
-  static final int FORMAT_VERSION = 2;
+  /** Since format 3, a descriptor holds the history as a tree. */
+  static final int FORMAT_VERSION = 3;
 
   /** Release 0.1.0 stored each partition as a file of keys; see {@link ChunkLoader}. */
   private static final int CHUNK_LAYOUT_VERSION = 1;

@@ -9,18 +9,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.headwater.cli.backup.BackupDirectory;
-import io.headwater.cli.backup.BackupLoader;
 import io.headwater.cli.backup.Manifest;
-import io.headwater.cli.backup.ProgressReporter;
-import io.headwater.cli.backup.Transfer;
 import io.headwater.client.AdminClient;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -118,9 +113,7 @@ class BackupTest {
     new AdminClient(getAdminAddress(SOURCE))
         .postJson(
             "/v1/restore/begin",
-            Json.MAPPER.valueToTree(
-                new DataOperations.BeginRequest(
-                    manifest.backupId(), 4, true, manifest.getEpoch(), 0)));
+            Json.MAPPER.valueToTree(new DataOperations.BeginRequest(manifest.backupId(), 4, true)));
     runTransfer(SOURCE, "restore", "--as=sink").assertError(1, "unfinished restore");
     JsonNode restore = runTransfer(SOURCE, "restore", "--as=source", "--yes").parseJson();
 
@@ -178,7 +171,7 @@ class BackupTest {
   }
 
   @Test
-  void restoredSourceAdoptsWhatItsSinkHasShown() throws IOException {
+  void restoredSourceCopiesWhatItsSinkHasShown() throws IOException {
     deployment.start(2, 1, PARTITIONS, "--cut", "--set=replication.tombstone_max_bytes=1KiB");
     SiteClient client = deployment.getClient(SOURCE);
     var data = new ExpectedData(client);
@@ -211,46 +204,43 @@ class BackupTest {
   }
 
   @Test
-  void restoredSourceServesNothingUntilItHasAdoptedFromAnUnreachableSink() throws Exception {
+  void restoredSourceServesNothingUntilAnUnreachableSinkHasAnswered() throws Exception {
     ExpectedData data = prepareRestoreBesideUnreachableSink();
-    var restore = startTransfer("restore", "--as=source", "--yes");
-    awaitAdoptionBarrier();
-    deployment.runOnSite("kill", SOURCE);
-    assertThat(restore.join().exitCode()).isNotZero();
-    deployment.runOnSite("start", SOURCE);
-    awaitAdoptionBarrier();
 
-    runTransfer(SOURCE, "backup").assertError(1, "adopting newer records");
-    assertThat(deployment.getSiteStatus(SOURCE).at("/sinks/0/cause").asText())
-        .contains("`sink pause site-b`");
-    // A repeated command has nothing to load before it waits again.
-    try (var directory =
-        BackupDirectory.openDirectory(getBackupDirectory(), BackupDirectory.Access.READ)) {
-      var transfer =
-          new Transfer(null, 1 << 30, new ProgressReporter(new PrintWriter(Writer.nullWriter())));
-      var loader =
-          new BackupLoader(
-              new AdminClient(getAdminAddress(SOURCE)),
-              transfer,
-              directory,
-              directory.readManifest(1));
-      assertThat(loader.restoreSite(true, 0, List.of()).copiedBytes()).isZero();
-    }
+    runTransfer(SOURCE, "restore", "--as=source", "--yes")
+        .assertError(1, "site-b does not answer", "--ignore-site site-b");
+    deployment.runOnSite("kill", SOURCE);
+    deployment.runOnSite("start", SOURCE);
+    awaitLeaders(SOURCE);
+
+    JsonNode status = deployment.getSiteStatus(SOURCE);
+    assertThat(status.required("loading_partitions")).hasSize(4);
+    assertThat(status.required("outages").toString()).contains("`restore --as source`");
+    runTransfer(SOURCE, "backup").assertError(1, "back up another site");
     deployment.runLocal("link", "heal");
+    assertThat(getCopiedBytes(runTransfer(SOURCE, "restore", "--as=source", "--yes").parseJson()))
+        .isZero();
     deployment.assertConvergence(data);
   }
 
-  @Test
-  void pauseOfAnUnreachableSinkEndsARestore() throws Exception {
-    prepareRestoreBesideUnreachableSink();
-    var restore = startTransfer("restore", "--as=source", "--yes");
-    awaitAdoptionBarrier();
-    assertThat(restore).isNotDone();
+  @ParameterizedTest
+  @ValueSource(strings = {"--ignore-site=site-b", "--force"})
+  void sinkThatARestoreOmitsRefusesItsNewerKeysUntilTheyAreApplied(String option) throws Exception {
+    ExpectedData data = prepareRestoreBesideUnreachableSink();
 
-    deployment.runAdmin(SOURCE, "sink", "pause", SINK).assertSuccess();
+    JsonNode restore = runTransfer(SOURCE, "restore", "--as=source", "--yes", option).parseJson();
 
-    restore.join().assertSuccess();
+    assertThat(restore.at("/promotion/unanswered_sites/0").asText()).isEqualTo(SINK);
     assertThat(deployment.getSiteStatus(SOURCE).required("accepting_writes").asBoolean()).isTrue();
+    deployment.runLocal("link", "heal");
+    awaitCondition()
+        .until(
+            () ->
+                deployment.getSiteStatus(SINK).path("quarantined_key_count").asInt() == 20
+                    && deployment.getSiteStatus(SINK).path("state").asText().equals("streaming"));
+    // The restored source has expired the keys, which is a conflict.
+    deployment.runAdmin(SINK, "lost-writes", "apply", "--yes", "--overwrite").assertSuccess();
+    deployment.assertConvergence(data);
   }
 
   @Test
@@ -287,17 +277,6 @@ class BackupTest {
     recreateSites(SOURCE);
     awaitCondition().until(() -> System.currentTimeMillis() > expiryMillis);
     return data;
-  }
-
-  /** Waits until no partition answers clients because it has yet to adopt from a sink. */
-  private void awaitAdoptionBarrier() {
-    awaitCondition()
-        .until(
-            () -> {
-              JsonNode outage = deployment.getSiteStatus(SOURCE).at("/outages/0");
-              return outage.path("cause").asText().contains("newer records are adopted")
-                  && outage.path("partitions").size() == 4;
-            });
   }
 
   @Test

@@ -6,19 +6,20 @@ import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.cluster.leadership.LeaderDirectory;
-import io.headwater.cluster.metadata.MetadataClient;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.status.StatusCollector;
 import io.headwater.record.Epochs;
 import io.headwater.record.Slots;
 import io.headwater.replication.KeyVersion;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.backup.RestoreStep;
+import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -31,16 +32,11 @@ import java.util.function.IntFunction;
  * admin address. Thread-safe; futures fail with {@link OperationException}.
  */
 public final class DataOperations {
-  /**
-   * Starts or resumes a restore.
-   *
-   * @param aboveEpoch 0, or an epoch number seen elsewhere that a source's epoch must exceed
-   */
-  public record BeginRequest(
-      long restoreId, int partitionCount, boolean asSource, long backupEpoch, int aboveEpoch) {}
+  /** Starts or resumes a restore. With {@code asSource}, a promotion follows it. */
+  public record BeginRequest(long restoreId, int partitionCount, boolean asSource) {}
 
-  /** What remains of a restore; {@code ownEpoch} is the argument of {@link RestoreStep.Finish}. */
-  public record RestorePlan(long ownEpoch, List<Integer> partitions) {}
+  /** The partitions that remain to be loaded. */
+  public record RestorePlan(List<Integer> partitions) {}
 
   /** Loads one partition from the files that {@link CopyOperations} has given its replicas. */
   public record InstallRequest(int partition, RestoreStep.Install step) {
@@ -111,7 +107,7 @@ public final class DataOperations {
 
   private final ControlContext context;
   private final MetadataGroup group;
-  private final MetadataClient metadata;
+  private final StatusCollector collector;
   private final CallClient calls;
   private final LeaderDirectory directory;
   private final IntFunction<ReplicationControl> controls;
@@ -120,13 +116,13 @@ public final class DataOperations {
   public DataOperations(
       ControlContext context,
       MetadataGroup group,
-      MetadataClient metadata,
+      StatusCollector collector,
       CallClient calls,
       LeaderDirectory directory,
       IntFunction<ReplicationControl> controls) {
     this.context = context;
     this.group = group;
-    this.metadata = metadata;
+    this.collector = collector;
     this.calls = calls;
     this.directory = directory;
     this.controls = controls;
@@ -153,18 +149,14 @@ public final class DataOperations {
         () -> {
           validateRequest(request);
           return beginPartitions(request, true)
-              .thenApply(partitions -> new RestorePlan(Epochs.NONE, partitions));
+              .thenCompose(plan -> requireRemainingStep(request, plan));
         });
   }
 
   /** Changes nothing unless every partition is empty or part of the same restore. */
   public CompletableFuture<RestorePlan> beginRestore(BeginRequest request) {
     return checkRestore(request)
-        .thenComposeAsync(
-            _ ->
-                beginPartitions(request, false)
-                    .thenApply(partitions -> new RestorePlan(Epochs.NONE, partitions)),
-            context.scheduler());
+        .thenComposeAsync(_ -> beginPartitions(request, false), context.scheduler());
   }
 
   public CompletableFuture<StepReport> installRestore(InstallRequest request) {
@@ -185,6 +177,14 @@ public final class DataOperations {
   }
 
   public CompletableFuture<StepReport> finishRestore(FinishRequest request) {
+    int epochNumber = Epochs.getNumber(request.step().descriptor().position().epoch());
+    if (epochNumber > SiteOperations.MAX_EPOCH_NUMBER) {
+      return CompletableFuture.failedFuture(
+          new OperationException(
+              INVALID_REQUEST,
+              "the backup has epoch number %d; expected at most %d"
+                  .formatted(epochNumber, SiteOperations.MAX_EPOCH_NUMBER)));
+    }
     return callLeader(FINISH_RESTORE, request.step(), request.partition())
         .thenApply(finished -> createReport(finished, request.partition()));
   }
@@ -210,14 +210,8 @@ public final class DataOperations {
   }
 
   private void validateRequest(BeginRequest request) {
-    int backupNumber = Epochs.getNumber(request.backupEpoch());
-    if (request.restoreId() == 0
-        || request.aboveEpoch() < 0
-        || Math.max(request.aboveEpoch(), backupNumber) > SiteOperations.MAX_EPOCH_NUMBER) {
-      throw new OperationException(
-          INVALID_REQUEST,
-          "expected a restore_id other than 0 and epoch numbers from 0 to %d; got %s"
-              .formatted(SiteOperations.MAX_EPOCH_NUMBER, request));
+    if (request.restoreId() == 0) {
+      throw new OperationException(INVALID_REQUEST, "restore_id=0; expected another value");
     }
     if (request.partitionCount() != getPartitions().size()) {
       throw new OperationException(
@@ -227,8 +221,7 @@ public final class DataOperations {
     }
   }
 
-  /** Returns the partitions that have not finished this restore. */
-  private CompletableFuture<List<Integer>> beginPartitions(BeginRequest request, boolean dryRun) {
+  private CompletableFuture<RestorePlan> beginPartitions(BeginRequest request, boolean dryRun) {
     return calls
         .callLeaders(
             BEGIN_RESTORE,
@@ -238,13 +231,27 @@ public final class DataOperations {
         .thenApply(
             results -> {
               List<Boolean> finished = results.requireAll();
-              List<Integer> partitions =
-                  getPartitions().stream().filter(partition -> !finished.get(partition)).toList();
-              if (partitions.isEmpty()) {
+              return new RestorePlan(
+                  getPartitions().stream().filter(partition -> !finished.get(partition)).toList());
+            });
+  }
+
+  /** The promotion of a loaded source remains while a partition is a learner. */
+  private CompletableFuture<RestorePlan> requireRemainingStep(
+      BeginRequest request, RestorePlan plan) {
+    if (!plan.partitions().isEmpty()) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    return collector
+        .getTakeoverStatuses()
+        .thenApply(
+            results -> {
+              if (!request.asSource()
+                  || results.requireAll().stream().noneMatch(TakeoverStatus::learner)) {
                 throw new OperationException(
                     REFUSED, context.getSiteName() + " has already been restored from this backup");
               }
-              return partitions;
+              return plan;
             });
   }
 

@@ -65,7 +65,7 @@ final class PromotionCoordinator {
             HANDOVER_TIMEOUT)
         .thenCompose(
             document ->
-                options.force() && document.epochs().isSource()
+                (options.force() || options.restore()) && document.epochs().isSource()
                     ? context
                         .collector()
                         .getTakeoverStatuses()
@@ -101,7 +101,7 @@ final class PromotionCoordinator {
 
   /**
    * @param admitsLearner whether this source is promoted again, because a partition has lost its
-   *     data
+   *     data or was restored
    */
   private CompletableFuture<PromotionReport> startPromotion(
       SiteMetadata document, boolean admitsLearner) {

@@ -21,6 +21,13 @@ public record PromotionOptions(
     return new PromotionOptions(dryRun, aboveEpoch, force, /* restore= */ false, List.of());
   }
 
+  /** Returns the options of the promotion that ends {@code restore --as source}. */
+  public static PromotionOptions createRestore(
+      int aboveEpoch, boolean force, List<String> ignoredSites) {
+    return new PromotionOptions(
+        /* dryRun= */ false, aboveEpoch, force, /* restore= */ true, ignoredSites);
+  }
+
   /** Returns the kind of the candidacy if no source is drained. */
   Kind getKind() {
     if (force) {

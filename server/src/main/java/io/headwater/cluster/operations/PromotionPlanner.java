@@ -57,6 +57,9 @@ final class PromotionPlanner {
   /** Covers a reconnection, and the time in which a sink notices that its source is silent. */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2500);
 
+  /** The sites of a restore may have started only just before it. */
+  private static final Duration RESTORE_PROBE_TIMEOUT = Duration.ofSeconds(10);
+
   private final SiteContext context;
   private final SiteQueries queries;
   private final String candidate;
@@ -88,7 +91,9 @@ final class PromotionPlanner {
                     .thenCompose(
                         document -> probeSites(document, kind, optionalSite, checksSource)),
             plan -> plan.isPresent() && isFinal(plan.get()),
-            context.control().computeDeadline(PROBE_TIMEOUT))
+            context
+                .control()
+                .computeDeadline(options.restore() ? RESTORE_PROBE_TIMEOUT : PROBE_TIMEOUT))
         .thenApply(
             plan ->
                 plan.orElseThrow(
@@ -202,8 +207,9 @@ final class PromotionPlanner {
   private CompletableFuture<Optional<Plan>> probeSites(
       SiteMetadata document, Kind kind, @Nullable String optionalSite, boolean checksSource) {
     Map<String, CompletableFuture<Optional<SiteAnswer>>> probes = new TreeMap<>();
-    for (String site : document.membership().listMembers()) {
-      if (document.listRemoteSites().contains(site)) {
+    for (String site : document.listRemoteSites()) {
+      // A restored site has lost its list of the members.
+      if (options.restore() || document.membership().isMember(site)) {
         probes.put(site, queries.probeSite(site));
       }
     }
@@ -241,19 +247,19 @@ final class PromotionPlanner {
             ? Epochs.createSuccessor(floor, context.control().random())
             : Epochs.createMinoritySuccessor(floor, context.control().random());
 
-    List<String> requiredSites =
+    PromotionQuorum.Refusal refusal =
         kind == Kind.RESTORE
-            ? quorum.getMembership().listMembersExcept(candidate).stream()
-                .filter(site -> !options.ignoredSites().contains(site))
-                .toList()
-            : List.of();
-    PromotionQuorum.Refusal refusal = quorum.findRefusal(epoch, kind, requiredSites);
+            ? new RestoreQuorum(candidate, quorum, answers, options.ignoredSites())
+                .findRefusal(epoch, document.listRemoteSites())
+            : quorum.findRefusal(epoch, kind, List.of());
     String activeSource = checksSource ? quorum.findActiveSource() : null;
     if (refusal == null && activeSource != null) {
       refusal =
           new PromotionQuorum.Refusal(
               activeSource
-                  + ". Restore the link to that source and repeat the command, or add --force to replace it and lose the writes that `promote --dry-run` reports",
+                  + (options.restore()
+                      ? ". This site follows that source as a sink; add --force to replace the source instead"
+                      : ". Restore the link to that source and repeat the command, or add --force to replace it and lose the writes that `promote --dry-run` reports"),
               /* lacksSites= */ true);
     }
     // If all needed sites take part, --force loses nothing that a sink has served.

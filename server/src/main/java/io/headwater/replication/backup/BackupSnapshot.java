@@ -7,13 +7,17 @@ import io.headwater.partition.log.PartitionState;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
+import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.Watermark;
 import io.headwater.storage.Exporter;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's files for a backup. The caller closes {@code exporter}. */
 public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
@@ -31,38 +35,56 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
       ReplicaExport export, long startMillis, boolean withheld) {
     PartitionState partition = export.state();
     ReplicationState state = ReplicationStateReader.decodeState(export.replicationState());
-    if (withheld) {
+    String refusal =
+        withheld ? LoadingCause.FORMER_DISKS.getDescription() : findRefusal(state, partition);
+    if (refusal != null) {
       export.exporter().close();
-      throw new RequestRefusedException(LoadingCause.FORMER_DISKS.getDescription());
-    }
-
-    // A restore drops the tables of changes, so no visible change may be waiting in one.
-    if (state.coverage.hasGap()
-        || !state.hasData()
-        || partition.role() == PartitionRole.REJOINING
-        || partition.getUnpublishedGroups() != SlotGroups.NONE) {
-      export.exporter().close();
-      throw new RequestRefusedException(
-          "its data is incomplete until a fullsync has finished; wait, or back up another site");
-    }
-    if (partition.position().epoch() != state.history.getLastEpoch()) {
-      export.exporter().close();
-      throw new RequestRefusedException(
-          "it is replaying a backlog of an earlier epoch; wait, or back up another site");
+      throw new RequestRefusedException(refusal);
     }
     return new BackupSnapshot(
         new BackupDescriptor(
-            state.sourceSite,
+            Objects.requireNonNullElse(
+                state.history.findSourceSite(partition.position().epoch()), state.sourceSite),
             state.history,
             partition.position(),
             Version.max(state.getInheritedHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
-            partition.role() == PartitionRole.SOURCE
-                ? startMillis
-                : Watermark.subtractClockStep(
-                    state.sink.sourceTime.wallMillis(), state.sink.sourceClockLeadMillis),
+            partition.role() == PartitionRole.SOURCE ? startMillis : computeSinkTime(state),
             Map.of()),
         export.exporter());
+  }
+
+  /**
+   * Returns null if the records are the published state of all slot groups at one position. A
+   * restore drops the undo rows. It also drops the quarantine, which concerns only this site's
+   * reads: those records equal the source's.
+   */
+  private static @Nullable String findRefusal(ReplicationState state, PartitionState partition) {
+    if (state.coverage.hasGap() || partition.getUnpublishedGroups() != SlotGroups.NONE) {
+      return "its data is incomplete until a fullsync or a promotion has finished; wait, or back up another site";
+    }
+    if (!state.hasData() || partition.role() == PartitionRole.REJOINING) {
+      return "it serves no clients, and may lack data that they have seen; wait, or back up another site";
+    }
+    return partition.position().epoch() == state.history.getLastEpoch()
+        ? null
+        : "it is replaying a backlog of an earlier epoch; wait, or back up another site";
+  }
+
+  /**
+   * Until the first mark of the head's epoch, the stored time is on an earlier source's clock, and
+   * proves no write of the head.
+   */
+  private static long computeSinkTime(ReplicationState state) {
+    SourceTime time = state.sink.sourceTime;
+    return state.history.periods().stream()
+        .filter(
+            period ->
+                period.epoch() == state.history.getLastEpoch() && period.epoch() != time.epoch())
+        .mapToLong(SourcePeriod::startMillis)
+        .reduce(
+            Watermark.subtractClockStep(time.wallMillis(), state.sink.sourceClockLeadMillis),
+            Math::min);
   }
 }

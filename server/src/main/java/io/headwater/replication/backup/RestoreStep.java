@@ -1,6 +1,7 @@
 package io.headwater.replication.backup;
 
 import io.headwater.binary.MalformedDataException;
+import java.util.Objects;
 
 /**
  * A step of the restore of one partition. Each may be repeated. {@code restoreId} is not 0, and is
@@ -31,18 +32,10 @@ public sealed interface RestoreStep {
     }
   }
 
-  /**
-   * Checks the loaded keys against {@code descriptor} and puts the partition into service.
-   *
-   * @param ownEpoch the site's epoch if its metadata names it as the source, or {@code Epochs.NONE}
-   */
-  record Finish(long restoreId, BackupDescriptor descriptor, boolean asSource, long ownEpoch)
-      implements RestoreStep {
+  /** Checks the loaded keys against {@code descriptor}, and makes the partition a learner. */
+  record Finish(long restoreId, BackupDescriptor descriptor) implements RestoreStep {
     public Finish {
-      if (descriptor.position().epoch() >= ownEpoch && asSource) {
-        throw new MalformedDataException(
-            "own_epoch=" + ownEpoch + " is not above the backup's epoch");
-      }
+      Objects.requireNonNull(descriptor, "descriptor is required");
     }
   }
 }

@@ -18,6 +18,8 @@ public enum LoadingCause {
       "these are former disks, whose replacement has served newer data; waiting to catch up with the source. To use them as they are, run `promote --force` here, or stop the nodes, delete their marker files SITE.NODE.served, and start them"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
   RESTORING("a restore is loading a backup"),
+  RESTORED(
+      "a backup is loaded; run `sink resume` at the source, or repeat `restore --as source` if this site is to be the source"),
   AWAITING_ADMISSION("the data is complete, and the site waits for its admission"),
   AWAITING_FORK(
       "this site is the candidate of a promotion that has not finished; repeat `promote` if it was interrupted");
@@ -53,10 +55,10 @@ public enum LoadingCause {
     if (durable.restoreId != 0 && durable.history.isEmpty()) {
       return RESTORING;
     }
+    if (durable.restoreId != 0 && durable.sink.runId == 0 && durable.takeover.ownEpochs.isEmpty()) {
+      return RESTORED;
+    }
     if (localEpoch) {
-      if (durable.restoreId != 0 && durable.sink.runId == 0) {
-        return AWAITING_FORK;
-      }
       return directive.epoch() == Epochs.NONE ? NOT_CREATED : DATA_LOST;
     }
     if (new GroupPositions(durable, applied).isExactInPromisedEpoch()) {

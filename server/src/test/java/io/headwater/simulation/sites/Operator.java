@@ -198,10 +198,17 @@ final class Operator {
   private CompletableFuture<PromotionReport> submitPromotion(
       Site site, Function<SiteOperations, CompletableFuture<PromotionReport>> command) {
     SiteNode node = site.pickActiveNode(deployment.random);
+    return trackPromotion(
+        site,
+        submitCommand(
+            node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT));
+  }
+
+  /** Passes the report of {@code promotion}, a command at {@code site}, to the checkers. */
+  CompletableFuture<PromotionReport> trackPromotion(
+      Site site, CompletableFuture<PromotionReport> promotion) {
     return checkResult(
-        trackTakeover(
-            submitCommand(
-                node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT)),
+        trackTakeover(promotion),
         report -> {
           deployment.log.countEvent("promotions");
           deployment.log.traceEvent(

@@ -2,6 +2,8 @@ package io.headwater.simulation.sites;
 
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.operations.DataOperations;
+import io.headwater.cluster.operations.PromotionOptions;
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.simulation.PartitionBackup;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
  */
 final class SiteRestore {
   private static final long RESTORE_ID = 1;
+  private static final int MAX_REFUSAL_COUNT = 3;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
 
   private final Deployment deployment;
@@ -28,6 +31,7 @@ final class SiteRestore {
   private final long dataLossNanos;
   private final Runnable reinstallSite;
   private boolean ended;
+  private int refusalCount;
   private SimulatedProcess process;
   private CompletableFuture<?> attempt;
 
@@ -58,7 +62,7 @@ final class SiteRestore {
     } else if (attempt != null && attempt.isDone() && !attempt.isCompletedExceptionally()) {
       deployment.log.countEvent(asSource ? "sources restored" : "sinks restored");
       ended = true;
-    } else if (isRefused()) {
+    } else if (isRefused() && !(asSource && ++refusalCount < MAX_REFUSAL_COUNT)) {
       deployment.log.countEvent("restores refused");
       ended = true;
       if (IntStream.range(0, backup.size())
@@ -95,18 +99,35 @@ final class SiteRestore {
               node,
               Action.PROMOTE,
               site.name,
-              operations -> runSteps(operations.getDataOperations()));
+              operations ->
+                  loadBackup(operations.getDataOperations())
+                      .thenCompose(
+                          _ ->
+                              asSource
+                                  ? promoteSite(operations)
+                                  : CompletableFuture.completedFuture(null)));
     }
   }
 
-  private CompletableFuture<Void> runSteps(DataOperations operations) {
-    var request =
-        new DataOperations.BeginRequest(
-            RESTORE_ID,
-            backup.size(),
-            asSource,
-            backup.getFirst().descriptor().position().epoch(),
-            asSource ? deployment.history.getHighestEpochNumber() : 0);
+  /** After a refusal, the operator waits for the missing sites, or does without them. */
+  private CompletableFuture<?> promoteSite(SiteOperations operations) {
+    boolean overrides = refusalCount > 0 && deployment.random.nextBoolean();
+    boolean force = overrides && deployment.random.nextBoolean();
+    List<String> ignoredSites =
+        overrides && !force
+            ? deployment.sites.stream().map(other -> other.name).toList()
+            : List.of();
+    deployment.history.quorumOverridden |= overrides;
+    deployment.log.traceEvent(
+        () ->
+            "promote the restored %s, force=%s ignoredSites=%s"
+                .formatted(site, force, ignoredSites));
+    return deployment.operator.trackPromotion(
+        site, operations.runPromotion(PromotionOptions.createRestore(0, force, ignoredSites)));
+  }
+
+  private CompletableFuture<Void> loadBackup(DataOperations operations) {
+    var request = new DataOperations.BeginRequest(RESTORE_ID, backup.size(), asSource);
     return operations
         .beginRestore(request)
         .thenCompose(
@@ -138,9 +159,7 @@ final class SiteRestore {
     return runForPartitions(
         plan,
         partition -> {
-          var step =
-              new RestoreStep.Finish(
-                  RESTORE_ID, backup.get(partition).descriptor(), asSource, plan.ownEpoch());
+          var step = new RestoreStep.Finish(RESTORE_ID, backup.get(partition).descriptor());
           return operations.finishRestore(new DataOperations.FinishRequest(partition, step));
         });
   }

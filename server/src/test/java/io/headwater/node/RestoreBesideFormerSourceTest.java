@@ -1,12 +1,17 @@
 package io.headwater.node;
 
 import static io.headwater.node.TakeoverScript.ABSENT;
-import static io.headwater.replication.state.UnresolvedWrite.Kind.CONFLICT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
+import io.headwater.record.Key;
+import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.WriteSelection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -15,11 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restored source adopts from sites that would offer nothing to a promoted one. */
-class RestoreOfferTest {
+/** A restore beside sites that were the source, or that hold an incomplete copy. */
+class RestoreBesideFormerSourceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void adoptsFromAFormerSourceWithAnUnreplicatedWrite(boolean paused) {
+  void keepsOrListsTheWritesOfAFormerSourceWithAnUnreplicatedWrite(boolean ignored) {
     TakeoverScript sites = startTwoSites();
     sites.writeKeys("a", "updated=old");
     sites.writeKeys("a", "deleted=old");
@@ -32,13 +37,17 @@ class RestoreOfferTest {
     sites.deployment.crashNode("a-1");
     sites.promoteIsolatedSite("b");
 
-    sites.restoreSource("b", backup, 2);
-    for (boolean pausing : paused ? List.of(true, false) : List.<Boolean>of()) {
-      sites.deployment.awaitResult(
-          sites.deployment.getOperations("b-1").setSinkPaused("a", pausing));
-      sites.runForSeconds(5);
+    sites.loadSource("b", backup);
+    if (ignored) {
+      sites.promoteRestoredSite("b", "a");
+      sites.deployment.startNode("a-1");
+      sites.waitUntilStreaming("b");
+      assertThat(sites.listLostKeys("a")).containsExactly("deleted", "unreplicated", "updated");
+      sites.applyWrites(WriteSelection.DEFAULT, /* overwrite= */ false);
+    } else {
+      sites.deployment.startNode("a-1");
+      sites.promoteRestoredSite("b");
     }
-    sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
     for (String site : List.of("a", "b")) {
@@ -67,10 +76,12 @@ class RestoreOfferTest {
     sites.runForSeconds(10);
     sites.deployment.crashNode("c-1");
 
-    sites.restoreSource("b", backup, 2);
+    sites.loadSource("b", backup);
     sites.deployment.startNode(firstSite + "-1");
-    sites.runForSeconds(20);
+    assertThatThrownBy(() -> sites.promoteRestoredSite("b"))
+        .hasMessageContaining("does not answer");
     sites.deployment.startNode(firstSite.equals("a") ? "c-1" : "a-1");
+    sites.promoteRestoredSite("b");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("c", "updated")).containsExactly("new");
@@ -82,26 +93,23 @@ class RestoreOfferTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"PERSIST item", "EXPIRE item 9000"})
-  void expiryAtAPausedFormerSourceDeletesNoRenewedKey(String renewal) {
+  void expiryAtAnIgnoredFormerSourceDeletesNoRenewedKey(String renewal) {
     TakeoverScript sites = startTwoSites();
     sites.runTransaction("a", "SET item 1 EX 100");
     Backup backup = sites.createBackup("a");
     sites.runForSeconds(5);
     sites.deployment.crashNode("a-1");
-    sites.restoreSource("b", backup, 0);
-    sites.setSinkPaused("b", "a", true);
-    sites.waitForStatus("b", status -> status.acceptingWrites());
+    sites.restoreSource("b", backup, "a");
     assertThat(sites.runTransaction("b", renewal)).isEqualTo(":1");
     sites.cutSites("a");
     sites.deployment.startNode("a-1");
     sites.runForSeconds(100);
 
     sites.deployment.network.healAll();
-    sites.setSinkPaused("b", "a", false);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("b", "GET item")).isEqualTo("1");
-    assertThat(sites.listGroups("b", CONFLICT)).containsExactly("item");
+    assertThat(sites.listLostKeys("a")).containsExactly("item");
   }
 
   @ParameterizedTest
@@ -119,24 +127,22 @@ class RestoreOfferTest {
     }
     sites.runForSeconds(5);
     sites.deployment.crashNode(TakeoverScript.getNode(formerSource));
-    sites.restoreSource(restoredSite, backup, promotesSink ? 2 : 0);
-    sites.setSinkPaused(restoredSite, formerSource, true);
-    sites.waitForStatus(restoredSite, status -> status.acceptingWrites());
+    sites.restoreSource(restoredSite, backup, formerSource);
     assertThat(sites.runTransaction(restoredSite, "PERSIST item")).isEqualTo(":1");
     sites.cutSites(formerSource);
     sites.deployment.startNode(TakeoverScript.getNode(formerSource));
     sites.runForSeconds(100);
 
     sites.deployment.network.healAll();
-    sites.setSinkPaused(restoredSite, formerSource, false);
+
     sites.waitUntilStreaming(restoredSite);
 
     assertThat(sites.readKeys(restoredSite, "item")).containsExactly("1");
-    assertThat(sites.listGroups(restoredSite, CONFLICT)).containsExactly("item");
+    assertThat(sites.listLostKeys(formerSource)).containsExactly("item");
   }
 
   @Test
-  void adoptsADeleteThatTheSourceOfTheBackupHasShownAsASink() {
+  void ignoredSourceOfTheBackupRefusesAKeyThatItHasShownDeleted() {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
@@ -146,16 +152,20 @@ class RestoreOfferTest {
     sites.writeKeys("b", "deleted");
     sites.runForSeconds(5);
     List.of("a-1", "c-1").forEach(sites.deployment::crashNode);
-    sites.restoreSource("b", backup, 2);
-    List.of("a", "c").forEach(sink -> sites.setSinkPaused("b", sink, true));
-    sites.waitForStatus("b", status -> status.acceptingWrites());
+    sites.loadSource("b", backup);
+    sites.deployment.awaitResult(
+        sites
+            .deployment
+            .getOperations("b-1")
+            .runPromotion(
+                PromotionOptions.createRestore(2, /* force= */ false, List.of("a", "c"))));
     assertThat(sites.runTransaction("b", "EXPIRE deleted 9000")).isEqualTo(":1");
 
     sites.deployment.startNode("a-1");
-    sites.setSinkPaused("b", "a", false);
     sites.runForSeconds(20);
 
-    assertThat(sites.runTransaction("a", "EXISTS deleted")).isEqualTo(":0");
+    assertThat(sites.runTransaction("a", "EXISTS deleted")).startsWith("-DIVERGED");
+    assertThat(sites.listLostKeys("a")).containsExactly("deleted");
   }
 
   @Test
@@ -168,8 +178,8 @@ class RestoreOfferTest {
     sites.writeKeys("a", "key=lost");
     sites.deployment.crashNode("a-1");
 
-    sites.restoreSource("b", backup, 2);
     sites.deployment.startNode("a-1");
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("c", "GET key")).isEqualTo("kept");
@@ -177,7 +187,7 @@ class RestoreOfferTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "restart", "raise"})
-  void laterEpochKeepsLostWritesOfAPausedSiteLost(String event) {
+  void laterEpochKeepsLostWritesOfAnIgnoredSiteLost(String event) {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "key=kept");
     Backup backup = sites.createBackup("a");
@@ -185,8 +195,7 @@ class RestoreOfferTest {
     sites.healLinksExcept("a");
     sites.writeKeys("a", "key=lost");
     sites.deployment.crashNode("a-1");
-    sites.restoreSource("b", backup, 2);
-    sites.setSinkPaused("b", "a", true);
+    sites.restoreSource("b", backup, "a");
     sites.runForSeconds(30);
 
     if (event.equals("restart")) {
@@ -195,7 +204,7 @@ class RestoreOfferTest {
       sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 9));
     }
     sites.runForSeconds(20);
-    sites.setSinkPaused("b", "a", false);
+
     sites.deployment.startNode("a-1");
     sites.waitUntilStreaming("b");
 
@@ -203,7 +212,7 @@ class RestoreOfferTest {
   }
 
   @Test
-  void adoptsFromAFormerSourceThatHasBegunToRejoin() {
+  void copiesFromAFormerSourceThatHasBegunToRejoin() {
     TakeoverScript sites = startTwoSites();
     sites.writeKeys("a", "deleted=old");
     Backup backup = sites.createBackup("a");
@@ -220,16 +229,17 @@ class RestoreOfferTest {
         () -> sites.getReplica("a").getAppliedState().position().epoch() == epoch,
         CoreDeployment.TIMEOUT);
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup);
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("b", "deleted")).containsExactly(ABSENT);
     assertThat(sites.readKeys("b", "replicated")).containsExactly("new");
-    assertThat(sites.listGroups("a", LOST)).containsExactly("unreplicated");
+    assertThat(sites.readKeys("b", "unreplicated")).containsExactly("new");
+    assertThat(sites.listLostKeys("a")).isEmpty();
   }
 
   @Test
-  void writesOfARivalThatNoSinkFollowedStayLostWrites() {
+  void writesOfAnIgnoredRivalThatNoSinkFollowedStayLostWrites() {
     var sites = new TakeoverScript("");
     Backup backup = sites.createBackup("a");
     sites.promoteIsolatedSite("c");
@@ -239,7 +249,12 @@ class RestoreOfferTest {
     sites.runForSeconds(5);
     sites.deployment.crashNode("c-1");
 
-    sites.restoreSource("a", backup, 2);
+    sites.loadSource("a", backup);
+    sites.deployment.awaitResult(
+        sites
+            .deployment
+            .getOperations("a-1")
+            .runPromotion(PromotionOptions.createRestore(2, /* force= */ false, List.of("c"))));
     sites.deployment.startNode("c-1");
     sites.waitUntilStreaming("a");
 
@@ -248,7 +263,7 @@ class RestoreOfferTest {
   }
 
   @Test
-  void adoptsFromASinkInItsFirstFullsyncAndListsItsTransactions() {
+  void copiesWholeTransactionsFromASinkInItsFirstFullsync() {
     TakeoverScript sites = startTwoSites();
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "{key" + index + "}").toList();
     keys.forEach(key -> sites.writeKeys("a", key + "=old"));
@@ -263,34 +278,32 @@ class RestoreOfferTest {
     sites.deployment.simulator.runUntil(
         () ->
             sites.deployment.getCore("b-1").findPartition(0) != null
-                && sites.getReplica("b").getStore().getKeyCount() > 0,
+                && !listCompleteKeys(sites, keys).isEmpty(),
         CoreDeployment.TIMEOUT);
     sites.deployment.crashNode("a-1");
     sites.cutSites("a");
-    long receivedCount = sites.getReplica("b").getStore().getKeyCount();
+    List<String> receivedKeys = listCompleteKeys(sites, keys);
+    assertThat(receivedKeys).hasSizeLessThan(keys.size());
     assertThat(sites.readKeys("b", keys.getFirst())).as("the sink is loading").isEmpty();
 
-    sites.restoreSource("a", backup, 0);
+    sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
-    long keptCount =
-        keys.stream()
-            .flatMap(key -> sites.readKeys("b", key, key + "partner").stream())
-            .filter(value -> !value.equals("old") && !value.equals(ABSENT))
-            .count();
-    assertThat(keptCount).isEqualTo(receivedCount);
-    assertThat(keys).noneMatch(key -> sites.readKeys("a", key).contains(ABSENT));
-    assertThat(sites.listWrites("a", CONFLICT)).hasSize((int) receivedCount);
+    for (String key : keys) {
+      List<String> values = sites.readKeys("b", key, key + "partner");
+      assertThat(values.getFirst().length())
+          .isEqualTo(receivedKeys.contains(key) ? 40 << 10 : "old".length());
+      assertThat(values.getLast()).isEqualTo(receivedKeys.contains(key) ? "new" : ABSENT);
+    }
   }
 
   @Test
-  void adoptsFromASinkThatWasRebuiltAfterItsEvidenceWasDiscarded() {
+  void copiesFromASinkThatWasRebuiltAfterTheBackup() {
     var sites = new TakeoverScript("tombstone_max_bytes = \"16KiB\"");
     sites.promoteIsolatedSite("b");
     sites.healLinksExcept("c");
     sites.removeSink("b", "c");
-    IntStream.range(0, 1500)
-        .forEach(index -> sites.runTransaction("b", "SREM key" + index + " " + "x".repeat(1000)));
+
     sites.runForSeconds(5);
     Backup backup = sites.createBackup("b");
     sites.deployment.wipeNode("c-1");
@@ -302,10 +315,18 @@ class RestoreOfferTest {
     sites.writeKeys("b", "key=new");
     sites.runForSeconds(5);
 
-    sites.restoreSource("b", backup, 2);
+    sites.restoreSource("b", backup);
     sites.runForSeconds(30);
 
     assertThat(sites.readKeys("b", "key")).containsExactly("new");
+  }
+
+  /** Returns those of {@code keys} whose slot groups site b has filled. */
+  private static List<String> listCompleteKeys(TakeoverScript sites, List<String> keys) {
+    var state = ReplicationState.decodeState(sites.getReplica("b").getAppliedReplicationState());
+    return keys.stream()
+        .filter(key -> state.hasPosition(new Key(key.getBytes(UTF_8)).getSlotGroup()))
+        .toList();
   }
 
   private static TakeoverScript startTwoSites() {
