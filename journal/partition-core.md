@@ -9,6 +9,7 @@ Sixteen classes of the package formed one cycle, two classes implemented the sam
 | `ReplicaView` below the leader; `Replica` above the pipelines | This edge closed most of the cycle. Callers no longer reach the Raft group, deletion or leadership transfer. | |
 | One `WriteSet` class. A savepoint is a nested set that is merged into its parent. | Limits, sizes and the rule for a key that is written and deleted exist once. | One shared set with an undo log. The deletes of expired keys must survive a rollback, and a transaction above the limit must fail as a whole, not in its last command. Each would be an exception in that log. |
 | One `WriteObserver`, called after an operation's changes | A new consumer needs no further callback. | A callback per kind of change; adoption had needed six. |
+| A `RequestBudget` per run, created from its `CostClass` | It replaces thread-local flags that each kind of request set and restored. A table now holds each class's limits. | A parameter on every path. The store's reads, replies and Lua's allocator reserve memory, so each of their callers would carry it; they still find the budget through their thread. |
 | `PartitionHarness`: one to five replicas over the production Raft, log and store | A pipeline test takes about 50 ms, and can stall one thread. | Mocks of Raft, which would hide the order of commit and apply. |
 
 The callers were switched by a script over the compiler's syntax trees, which also made public exactly the members that cross a subpackage.

@@ -4,7 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -48,8 +48,9 @@ final class CollectionLoader {
       return;
     }
     ValueType.requireValueSize((long) entries.getLength() + element.length);
-    LargeAllocations.announceWorkingSet(
-        (long) entries.getLength() + element.length + 2L * Integer.BYTES * offsets.size());
+    RequestBudget.getCurrent()
+        .reserveWorkingSet(
+            (long) entries.getLength() + element.length + 2L * Integer.BYTES * offsets.size());
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
     if (startsEntry && type != ValueType.LIST) {
       requireValid(offsets.size() < MAX_DISTINCT_COUNT);

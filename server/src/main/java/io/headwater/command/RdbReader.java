@@ -3,7 +3,7 @@ package io.headwater.command;
 import static io.headwater.command.CollectionLoader.requireValid;
 
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -222,7 +222,7 @@ final class RdbReader {
 
   private byte[] readBytes(int byteCount) {
     requireValid(byteCount >= 0 && byteCount <= input.remaining());
-    LargeAllocations.announceBytes(byteCount);
+    RequestBudget.getCurrent().reserveBytes(byteCount);
     byte[] bytes = new byte[byteCount];
     input.get(bytes);
     return bytes;

@@ -3,7 +3,7 @@ package io.headwater.command;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record as an uncompressed RDB value. */
@@ -15,7 +15,7 @@ final class RdbWriter {
 
   static ByteWriter encodeRecord(@Nullable Key key, byte[] record) {
     ValueType type = ValueType.getTypeOf(record);
-    LargeAllocations.announceBytes(record.length);
+    RequestBudget.getCurrent().reserveBytes(record.length);
     ByteWriter output =
         new ByteWriter(record.length + RESERVED_BYTES).writeByte(RdbType.getPlainType(type).code);
     if (type == ValueType.STRING) {

@@ -7,7 +7,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.WorkMeter;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +148,7 @@ public final class ReplyWriter {
   }
 
   private byte[] copyWithPrefix(byte[] prefix) {
-    LargeAllocations.announceBytes(getLength());
+    RequestBudget.getCurrent().reserveBytes(getLength());
     var copy = new ByteWriter(prefix.length + getLength()).writeBytes(prefix);
     copyTo(copy::writeBytes);
     return copy.getBuffer();
@@ -246,9 +246,9 @@ public final class ReplyWriter {
       references.add(new Reference(buffer.getLength(), source, offset, length));
       referencedBytes += length;
       // The loader of a larger array has announced it.
-      unannouncedBytes += length < LargeAllocations.MIN_COUNTED_BYTES ? length : 0;
-      if (unannouncedBytes >= LargeAllocations.MIN_COUNTED_BYTES) {
-        LargeAllocations.announceBytes(unannouncedBytes);
+      unannouncedBytes += length < RequestBudget.MIN_COUNTED_BYTES ? length : 0;
+      if (unannouncedBytes >= RequestBudget.MIN_COUNTED_BYTES) {
+        RequestBudget.getCurrent().reserveBytes(unannouncedBytes);
         unannouncedBytes = 0;
       }
     } else {
@@ -311,8 +311,8 @@ public final class ReplyWriter {
     WorkMeter.chargeWork(length);
     if (buffer.getLength() + length > buffer.getBuffer().length) {
       long capacity = Math.max(2L * buffer.getBuffer().length, (long) buffer.getLength() + length);
-      if (capacity >= LargeAllocations.MIN_COUNTED_BYTES) {
-        LargeAllocations.announceBytes(capacity);
+      if (capacity >= RequestBudget.MIN_COUNTED_BYTES) {
+        RequestBudget.getCurrent().reserveBytes(capacity);
         buffer.reserveCapacity(length);
       }
     }

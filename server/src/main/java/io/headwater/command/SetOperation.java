@@ -2,7 +2,7 @@ package io.headwater.command;
 
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -172,7 +172,7 @@ enum SetOperation {
     if (byteCount > ReplyWriter.MAX_REPLY_BYTES) {
       throw CommandException.createSizeError("working set", byteCount, ReplyWriter.MAX_REPLY_BYTES);
     }
-    LargeAllocations.announceWorkingSet(byteCount);
+    RequestBudget.getCurrent().reserveWorkingSet(byteCount);
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
   }
 }

@@ -1,7 +1,7 @@
 package io.headwater.command;
 
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import org.jspecify.annotations.Nullable;
 
 /** The types of values. The codes are stored in records; a new encoding needs a new code. */
@@ -53,6 +53,6 @@ enum ValueType {
     if (length > Records.MAX_PAYLOAD_BYTES) {
       throw CommandException.createSizeError("value", length, Records.MAX_PAYLOAD_BYTES);
     }
-    LargeAllocations.announceBytes(length);
+    RequestBudget.getCurrent().reserveBytes(length);
   }
 }

@@ -1,7 +1,7 @@
 package io.headwater.config;
 
 import io.headwater.runtime.CpuAssignment;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -42,7 +42,7 @@ public record NodeConfig(
   public long computeHeapLimitBytes() {
     return Math.max(
         node.getHeapBytes(),
-        LargeAllocations.MIN_HEAP_BYTES
+        RequestBudget.MIN_HEAP_BYTES
             + HEAP_BYTES_PER_PEER * (cluster.nodes().size() - 1)
             + HEAP_BYTES_PER_SITE * replication.sites().size());
   }
@@ -76,7 +76,7 @@ public record NodeConfig(
      * write.
      */
     public long getHeapBytes() {
-      return Math.max(memoryBytes / 3, LargeAllocations.MIN_HEAP_BYTES);
+      return Math.max(memoryBytes / 3, RequestBudget.MIN_HEAP_BYTES);
     }
   }
 

@@ -11,7 +11,7 @@ import io.headwater.delta.Deltas;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,7 +111,7 @@ final class DecodedBatch implements TaskBatch {
     if (base == null || RequestEncoder.computeBaseHash(base) != body.readLong()) {
       throw new BaseChangedException();
     }
-    LargeAllocations.announceBytes(2L * base.length);
+    RequestBudget.getCurrent().reserveBytes(2L * base.length);
     byte[] record = Deltas.applyDelta(base, readValue());
     return Arrays.copyOfRange(record, Records.getPayloadOffset(record), record.length);
   }

@@ -10,7 +10,7 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -144,7 +144,7 @@ final class RequestEncoder {
           || base.length / MAX_BASE_TO_ARGUMENT_RATIO > argument.length) {
         continue;
       }
-      LargeAllocations.announceBytes(argument.length);
+      RequestBudget.getCurrent().reserveBytes(argument.length);
       byte[] target =
           Records.createRecord(
               Records.getType(base), Records.getExpiryMillis(base), argument, 0, argument.length);

@@ -6,8 +6,8 @@ import io.headwater.resp.ClientMetrics;
 import io.headwater.runtime.BatchingScheduler;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
-import io.headwater.runtime.LargeAllocations;
 import io.headwater.runtime.NativeHeapTrimmer;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.SystemClock;
 import io.headwater.runtime.ThreadScheduler;
@@ -196,6 +196,6 @@ final class NodeThreads implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     pool.prestartAllCoreThreads();
     stopSteps.add(pool::close);
-    return task -> pool.execute(() -> LargeAllocations.runTask(task));
+    return task -> pool.execute(() -> RequestBudget.runTask(task));
   }
 }

@@ -26,7 +26,7 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
@@ -372,7 +372,7 @@ public final class Replica implements ReadPipeline.Host {
             "partition=%d leads in term=%d but applies %s"
                 .formatted(partition, current.leader.getTerm(), raftEntry.position()));
       }
-      LargeAllocations.announceBytes(raftEntry.payload().length);
+      RequestBudget.getCurrent().reserveBytes(raftEntry.payload().length);
       PartitionEntry entry;
       if (current != null) {
         proposals.add(current.leader.getEntryBuilder().takeProposal());
@@ -440,7 +440,7 @@ public final class Replica implements ReadPipeline.Host {
       try {
         if (valid) {
           applyBatch(remaining);
-          LargeAllocations.releaseBytes();
+          RequestBudget.getCurrent().releaseBytes();
         }
       } catch (DamagedDataException damage) {
         handleDamage(damage);

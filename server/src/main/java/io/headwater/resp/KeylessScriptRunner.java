@@ -4,7 +4,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -108,7 +108,8 @@ final class KeylessScriptRunner implements AutoCloseable {
     if (!connection.channel.isOpen()) {
       return false;
     }
-    LargeAllocations.runTask(() -> LargeAllocations.runLargeRequest(work));
+    RequestBudget.runTask(
+        () -> new RequestBudget(RequestBudget.Kind.LARGE_REQUEST).runWithin(work));
     return true;
   }
 }

@@ -18,6 +18,6 @@ public final class ThreadScheduler extends EventExecutorScheduler {
 
   @Override
   protected void runTask(Runnable task) {
-    LargeAllocations.runTask(task);
+    RequestBudget.runTask(task);
   }
 }

@@ -128,7 +128,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
       long delayNanos = limiter.getDelayNanos();
       if (delayNanos <= 0) {
         try {
-          LargeAllocations.runTask(() -> limiter.chargeBytes(task.getAsLong()));
+          RequestBudget.runTask(() -> limiter.chargeBytes(task.getAsLong()));
         } catch (Throwable failure) {
           fatalErrorHandler.accept(failure);
         }

@@ -4,7 +4,7 @@ import static io.headwater.script.NativeFunction.createCallback;
 import static io.headwater.script.NativeFunction.linkFunction;
 
 import io.headwater.command.CommandException;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -212,7 +212,7 @@ final class Interpreter {
       }
       try {
         interpreter.heap.announceGrowth(requiredBytes);
-      } catch (LargeAllocations.RefusedException refusal) {
+      } catch (RequestBudget.RefusedException refusal) {
         // An exception that reaches the calling C function would end the process.
         interpreter.abortScript(refusal);
       }

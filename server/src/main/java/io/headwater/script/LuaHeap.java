@@ -2,7 +2,7 @@ package io.headwater.script;
 
 import static io.headwater.script.NativeFunction.linkFunction;
 
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 
 /** Allocates and counts the native memory of one Lua state. */
 final class LuaHeap {
@@ -37,7 +37,7 @@ final class LuaHeap {
     return stackAddress != 0;
   }
 
-  /** Counts the growth from now on toward the {@link LargeAllocations} of the calling thread. */
+  /** Counts the growth from now on toward the {@link RequestBudget} of the calling thread. */
   void startAnnouncements() {
     announcedBytes = usedBytes;
   }
@@ -45,7 +45,7 @@ final class LuaHeap {
   /** Call this before the heap grows to {@code requiredBytes}. */
   void announceGrowth(long requiredBytes) {
     if (requiredBytes - announcedBytes >= ANNOUNCEMENT_STEP_BYTES) {
-      LargeAllocations.announceBytes(requiredBytes - announcedBytes);
+      RequestBudget.getCurrent().reserveBytes(requiredBytes - announcedBytes);
       announcedBytes = requiredBytes;
     }
   }

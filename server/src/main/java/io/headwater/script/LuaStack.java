@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntConsumer;
@@ -114,7 +114,7 @@ final class LuaStack {
 
   byte[] getBytes(int index) {
     MemorySegment string = getString(index);
-    LargeAllocations.announceBytes(string.byteSize());
+    RequestBudget.getCurrent().reserveBytes(string.byteSize());
     return string.toArray(JAVA_BYTE);
   }
 

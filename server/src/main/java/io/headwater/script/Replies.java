@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.headwater.binary.ByteWriter;
 import io.headwater.command.ReplyWriter;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.lang.foreign.MemorySegment;
 
 /** Converts the reply of a command to a Lua value. */
@@ -24,7 +24,7 @@ final class Replies {
   }
 
   static void pushReply(Execution execution, LuaStack stack, ReplyWriter reply) {
-    LargeAllocations.announceBytes(reply.getLength());
+    RequestBudget.getCurrent().reserveBytes(reply.getLength());
     ByteWriter encoded = new ByteWriter(reply.getLength());
     reply.copyTo(encoded::writeBytes);
     new Replies(execution, stack, encoded.getBuffer()).pushValue();

@@ -3,7 +3,7 @@ package io.headwater.script;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.headwater.command.CommandException;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ final class StringOutput {
         throw CommandException.createSizeError("script string", requiredBytes, MAX_BYTES);
       }
       int capacity = Math.clamp(2L * buffer.length, (int) requiredBytes, MAX_BYTES);
-      LargeAllocations.announceBytes(capacity);
+      RequestBudget.getCurrent().reserveBytes(capacity);
       buffer = Arrays.copyOf(buffer, capacity);
     }
   }

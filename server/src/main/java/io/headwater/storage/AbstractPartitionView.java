@@ -7,7 +7,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.RowKeys.Section;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -74,7 +74,7 @@ public abstract class AbstractPartitionView implements PartitionView {
           missedIndexes.size(),
           miss -> {
             int index = missedIndexes.getInt(miss);
-            if (!LargeAllocations.tryRunSmallRead(
+            if (!RequestBudget.tryRunSmallRead(
                 () -> results.set(index, reader.apply(keys.get(index))))) {
               firstLargeIndex.accumulateAndGet(index, Math::min);
             }

@@ -8,7 +8,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.RowKeys.Section;
 import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
@@ -139,7 +139,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     List<Runnable> loads = keyRows.createLoads(reads);
     // The read that follows meets the same failure, and reports it.
     return engine
-        .startReads(loads.size(), index -> LargeAllocations.tryRunSmallRead(loads.get(index)))
+        .startReads(loads.size(), index -> RequestBudget.tryRunSmallRead(loads.get(index)))
         .exceptionally(_ -> null);
   }
 

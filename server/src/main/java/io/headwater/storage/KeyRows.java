@@ -4,7 +4,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.cache.CacheShard;
 import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
@@ -180,7 +180,7 @@ final class KeyRows {
     if (cachedState != null) {
       return cachedState;
     }
-    LargeAllocations.announceBytes(metadata.recordBytes());
+    RequestBudget.getCurrent().reserveBytes(metadata.recordBytes());
     boolean hasRecordRow = MetadataRow.hasRecordRow(metadata);
     KeyState state =
         row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);

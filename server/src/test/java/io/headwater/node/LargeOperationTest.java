@@ -11,7 +11,7 @@ import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -176,7 +176,7 @@ class LargeOperationTest {
               LARGE,
               false,
               _ -> {
-                LargeAllocations.announceBytes(2 << 20);
+                RequestBudget.getCurrent().reserveBytes(2 << 20);
                 observedCounts.add(runningCount.incrementAndGet());
                 deployment.simulator.runFor(Duration.ofMillis(10));
                 runningCount.decrementAndGet();
@@ -201,7 +201,7 @@ class LargeOperationTest {
                     LARGE,
                     false,
                     _ -> {
-                      LargeAllocations.announceBytes(2 << 20);
+                      RequestBudget.getCurrent().reserveBytes(2 << 20);
                       events.add("large");
                     }));
     for (int index = 0; index < 40; index++) {
@@ -212,7 +212,7 @@ class LargeOperationTest {
               false,
               _ -> {
                 WorkMeter.chargeWork(SLOW_UNITS);
-                LargeAllocations.announceBytes(announcedBytes);
+                RequestBudget.getCurrent().reserveBytes(announcedBytes);
                 // The innermost of these nested calls returns first, while all permits are held.
                 deployment.simulator.runFor(Duration.ofMillis(100));
                 if (returnedCount.getAndIncrement() == 0) {
@@ -297,7 +297,7 @@ class LargeOperationTest {
             true,
             _ -> {
               WorkMeter.chargeWork(SLOW_UNITS);
-              LargeAllocations.announceBytes(announcedBytes);
+              RequestBudget.getCurrent().reserveBytes(announcedBytes);
               later.add(deployment.submitOperation("a-1", "small", true, _ -> events.add("first")));
               later.add(incrementCounter(() -> {}).whenComplete((_, _) -> events.add("large")));
               deployment.simulator.runFor(Duration.ofSeconds(1));
@@ -330,7 +330,7 @@ class LargeOperationTest {
               true,
               keyspace -> {
                 WorkMeter.chargeWork(units);
-                LargeAllocations.announceBytes(announcedBytes);
+                RequestBudget.getCurrent().reserveBytes(announcedBytes);
                 byte[] previous = keyspace.getRecord(key);
                 assertThat(previous == null ? 1 : previous[previous.length - 1] + 1)
                     .isEqualTo(counter[0]);

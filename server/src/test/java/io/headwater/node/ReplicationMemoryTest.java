@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.log.EntryCosts;
 import io.headwater.record.Key;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** What replication keeps on the heap is bounded per node, whatever the number of partitions. */
 class ReplicationMemoryTest {
   /** A twentieth of the smallest heap. */
-  private static final long POOL_BYTES = LargeAllocations.MIN_HEAP_BYTES / 20;
+  private static final long POOL_BYTES = RequestBudget.MIN_HEAP_BYTES / 20;
 
   private static final ReachableBytes SESSIONS =
       new ReachableBytes("io.headwater.(record.Key$|replication.(?!state|forward))");

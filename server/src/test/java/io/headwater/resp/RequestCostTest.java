@@ -9,7 +9,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,9 +57,9 @@ class RequestCostTest {
 
     assertThatThrownBy(
             () ->
-                LargeAllocations.runSmallRequest(
-                    () -> server.service.executeWithoutEffect(submission)))
-        .isInstanceOf(LargeAllocations.RefusedException.class);
+                new RequestBudget(RequestBudget.Kind.SMALL_REQUEST)
+                    .runWithin(() -> server.service.executeWithoutEffect(submission)))
+        .isInstanceOf(RequestBudget.RefusedException.class);
   }
 
   @Test
@@ -69,9 +69,9 @@ class RequestCostTest {
 
     assertThatThrownBy(
             () ->
-                LargeAllocations.runSmallRequest(
-                    () -> server.service.executeWithoutEffect(submission)))
-        .isInstanceOf(LargeAllocations.RefusedException.class);
+                new RequestBudget(RequestBudget.Kind.SMALL_REQUEST)
+                    .runWithin(() -> server.service.executeWithoutEffect(submission)))
+        .isInstanceOf(RequestBudget.RefusedException.class);
 
     assertThat(((RequestBatch) submission.operation()).getReply(0).getHeapBytes())
         .isLessThan(Request.REPLY_ALLOWANCE_BYTES);
@@ -111,7 +111,7 @@ class RequestCostTest {
   }
 
   @Test
-  void integersCountTowardTheReplyLimitAndTheLargeAllocations() {
+  void integersCountTowardTheReplyLimitAndTheRequestBudget() {
     Runnable writeIntegers =
         () -> {
           var reply = new ReplyWriter(false);
@@ -121,8 +121,9 @@ class RequestCostTest {
     assertThatThrownBy(writeIntegers::run)
         .isInstanceOf(CommandException.class)
         .hasMessageStartingWith("ERR reply of");
-    assertThatThrownBy(() -> LargeAllocations.runSmallRequest(writeIntegers))
-        .isInstanceOf(LargeAllocations.RefusedException.class);
+    assertThatThrownBy(
+            () -> new RequestBudget(RequestBudget.Kind.SMALL_REQUEST).runWithin(writeIntegers))
+        .isInstanceOf(RequestBudget.RefusedException.class);
   }
 
   /** Without the limit, each command would outlast the client's timeout. */
@@ -148,11 +149,12 @@ class RequestCostTest {
     MemoryService.Submission submission = holdCommand("EVAL", script, "1", "a");
 
     long[] announcedBytes = new long[1];
-    LargeAllocations.runLargeRequest(
-        () -> {
-          server.service.executeWithoutEffect(submission);
-          announcedBytes[0] = LargeAllocations.getAnnouncedBytes();
-        });
+    new RequestBudget(RequestBudget.Kind.LARGE_REQUEST)
+        .runWithin(
+            () -> {
+              server.service.executeWithoutEffect(submission);
+              announcedBytes[0] = RequestBudget.getCurrent().getReservedBytes();
+            });
 
     assertThat(announcedBytes[0]).isBetween(32L << 20, 96L << 20);
   }

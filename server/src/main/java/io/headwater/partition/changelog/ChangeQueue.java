@@ -9,7 +9,7 @@ import io.headwater.partition.log.PartitionEntry;
 import io.headwater.partition.log.PartitionState;
 import io.headwater.partition.log.QueueCursor;
 import io.headwater.record.Version;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.StoreBatch;
@@ -194,7 +194,7 @@ public final class ChangeQueue {
     if (!position.isAfter(applied.queueStart().position())) {
       return applied.queueStart();
     }
-    LargeAllocations.announceBytes(estimateLargeRowBytes(position, 0, applied));
+    RequestBudget.getCurrent().reserveBytes(estimateLargeRowBytes(position, 0, applied));
     List<Row> rows = applied.position().isAfter(position) ? readRows(position, 0) : List.of();
     QueueCursor cursor = rows.isEmpty() ? applied.getQueueEnd() : rows.getFirst().start();
     // The boundary at which the epoch was raised has a position in each epoch.

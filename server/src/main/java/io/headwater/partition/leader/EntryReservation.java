@@ -28,7 +28,7 @@ public final class EntryReservation {
     boolean reserved =
         changeCount == 0 || entry.fitsShare(heapBytes) || account.tryReserve(heapBytes, onGranted);
     if (reserved) {
-      EntryCosts.announceChanges(changeCount, byteCount);
+      EntryCosts.reserveChanges(changeCount, byteCount);
     }
     return reserved;
   }

@@ -30,7 +30,7 @@ public final class ChangeResolver {
   public List<KeyMutation> resolveChanges(PartitionEntry entry) {
     List<Change> changes = entry.decodeChanges();
     Iterator<Optional<KeyMetadata>> replacedMetadata = entry.replacedMetadata().iterator();
-    EntryCosts.announceChanges(
+    EntryCosts.reserveChanges(
         changes.size(), changes.stream().mapToLong(Change::recordBytes).sum());
     prefetchBases(changes);
     List<KeyMutation> mutations = new ArrayList<>(changes.size());

@@ -1,6 +1,6 @@
 package io.headwater.partition.log;
 
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 
 /** The heap that a log entry takes from its evaluation until it is applied. */
 public final class EntryCosts {
@@ -20,8 +20,8 @@ public final class EntryCosts {
     return HEAP_BYTES_PER_CHANGE * changeCount + RECORD_COPY_COUNT * byteCount;
   }
 
-  /** See {@link LargeAllocations#announceBytes}. */
-  public static void announceChanges(int changeCount, long byteCount) {
-    LargeAllocations.announceBytes(HEAP_BYTES_PER_CHANGE * changeCount + byteCount);
+  /** See {@link RequestBudget#reserveBytes}. */
+  public static void reserveChanges(int changeCount, long byteCount) {
+    RequestBudget.getCurrent().reserveBytes(HEAP_BYTES_PER_CHANGE * changeCount + byteCount);
   }
 }

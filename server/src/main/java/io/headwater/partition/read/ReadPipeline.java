@@ -20,7 +20,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.SlotGroups;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
@@ -377,7 +377,7 @@ public final class ReadPipeline {
       return Outcome.KEY_QUARANTINED;
     } catch (TimeSliceException _) {
       return Outcome.TOO_SLOW;
-    } catch (LargeAllocations.RefusedException _) {
+    } catch (RequestBudget.RefusedException _) {
       return Outcome.TOO_LARGE;
     } catch (DamagedDataException damage) {
       replica

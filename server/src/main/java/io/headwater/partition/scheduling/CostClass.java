@@ -3,7 +3,9 @@ package io.headwater.partition.scheduling;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
+import io.headwater.runtime.RequestBudget.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The limits on work and memory under which an operation runs. One that exceeds them is abandoned
@@ -11,38 +13,37 @@ import io.headwater.runtime.LargeAllocations;
  * for those of a similar cost.
  */
 public enum CostClass {
-  EVENT_LOOP,
-  READ_POOL,
-
+  EVENT_LOOP(WorkMeter.EVENT_LOOP_UNITS, null),
+  READ_POOL(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
   /** For a read-only script that outlasts its time slice, but needs little work and memory. */
-  SCRIPT,
-
+  SCRIPT(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
   /** For a large record and little work. */
-  LARGE,
-
+  LARGE(4 * WorkMeter.SHARED_THREAD_UNITS, Kind.SHORT_REQUEST),
   /** For any amount of work and little memory. */
-  SLOW,
+  SLOW(WorkMeter.UNLIMITED_UNITS, Kind.MEDIUM_REQUEST),
+  UNLIMITED(WorkMeter.UNLIMITED_UNITS, Kind.LARGE_REQUEST);
 
-  UNLIMITED;
+  private final long maxWorkUnits;
 
-  private static final long MAX_LARGE_UNITS = 4 * WorkMeter.SHARED_THREAD_UNITS;
+  /** Null if the limit on work also bounds the memory. */
+  private final @Nullable Kind budgetKind;
+
+  CostClass(long maxWorkUnits, @Nullable Kind budgetKind) {
+    this.maxWorkUnits = maxWorkUnits;
+    this.budgetKind = budgetKind;
+  }
 
   /**
    * Runs {@code request}.
    *
    * @throws TimeSliceException if it exceeds the limit on work
-   * @throws LargeAllocations.RefusedException if it exceeds the limit on memory
+   * @throws RequestBudget.RefusedException if it exceeds the limit on memory
    */
   public void runRequest(Runnable request) {
-    switch (this) {
-      case EVENT_LOOP -> WorkMeter.runWithLimit(WorkMeter.EVENT_LOOP_UNITS, request);
-      case READ_POOL, SCRIPT ->
-          LargeAllocations.runSmallRequest(
-              () -> WorkMeter.runWithLimit(WorkMeter.SHARED_THREAD_UNITS, request));
-      case LARGE ->
-          LargeAllocations.runShortRequest(() -> WorkMeter.runWithLimit(MAX_LARGE_UNITS, request));
-      case SLOW -> LargeAllocations.runMediumRequest(request);
-      case UNLIMITED -> LargeAllocations.runLargeRequest(request);
+    if (budgetKind == null) {
+      WorkMeter.runWithLimit(maxWorkUnits, request);
+    } else {
+      new RequestBudget(budgetKind).runWithin(() -> WorkMeter.runWithLimit(maxWorkUnits, request));
     }
   }
 

@@ -12,7 +12,7 @@ import io.headwater.partition.scheduling.LeaderPermit;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -295,12 +295,12 @@ final class LargeOperations {
             operation.execute(keyspace);
             if (keyspace.checkLimits() == null) {
               // Small records are not announced one by one.
-              LargeAllocations.checkLimit(keyspace.countBytes());
+              RequestBudget.getCurrent().checkLimit(keyspace.countBytes());
               keyspace.encodeChanges();
             }
           });
       return new Result(keyspace);
-    } catch (TimeSliceException | LargeAllocations.RefusedException cause) {
+    } catch (TimeSliceException | RequestBudget.RefusedException cause) {
       return new LimitExceeded(costClass.selectNextClass(cause instanceof TimeSliceException));
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.

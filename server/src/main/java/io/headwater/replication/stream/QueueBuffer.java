@@ -9,7 +9,7 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.runtime.HeapBudget;
-import io.headwater.runtime.LargeAllocations;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -154,7 +154,7 @@ public final class QueueBuffer {
 
   private void readRows(long maxBytes) {
     if (needsRows() && tryReserveMemory(maxBytes)) {
-      LargeAllocations.announceBytes(estimateReadBytes(maxBytes));
+      RequestBudget.getCurrent().reserveBytes(estimateReadBytes(maxBytes));
       addRows(context.getReplica().getQueue().readRows(readPosition, maxBytes));
       memory.cancelReservation();
     }
