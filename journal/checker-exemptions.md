@@ -1,80 +1,80 @@
-# The checkers' exemptions
+# What the checkers exempt, and why
 
-Earlier exemptions hid bugs 1, 2, 3, 12 and 27, so an independent model reviewed the rest. A temporary build of `50bafea` counted the seeds
-in which an exemption alone prevented a violation: 4,000 ordinary seeds and 300 takeover seeds. A dash means not counted.
+With adoption, nearly every checker had an exemption for one of its rules, and most of those hid a known bug. All of them
+are deleted. This page lists what is left. Each exemption is either in the invariants table of `model/README.md`, marked
+*model*, or has its proof here. Class names are those of `server/src/test/java/io/headwater/simulation/sites`.
 
-## Deleted or narrowed
+## How the checkers see a state
 
-| Exemption | Seeds | Change |
-|---|--:|---|
-| `FollowedSourceWins` after any `sink reset` | 0 | Deleted. A reset within one deployment passes `ClaimGate` like any other claim. |
-| A window omits a wiped source two promotions back | – | Narrowed: it must cover that epoch until the site is refilled. 1,200 seeds and 60 takeover seeds passed. |
+The old checkers ordered a key's states by version. A write of a later epoch always counted as newer, so they accepted a
+counter that went from 8 to 6, and inferred from store changes what a read could see.
 
-A second review found the following ones wider than their arguments. They were narrowed without a count.
+Now the writes of a key form a tree: the parent of a write is the one that it replaced at its source. After each batch of each
+replica, `ExactGroups` reads the keys as a client would, and compares the records with those that the source had at the
+group's stored position. That identifies the write behind each state, also behind an absence without a tombstone. All other
+checkers ask only whether one write is an ancestor of another.
 
-| Exemption | Now applies only |
+Identifying a state by its records alone was the alternative. It needs no stored position, but most groups of a seed have one
+key, so every absence would match several states. It would also not notice a position that overstates.
+
+At 2c7c2c71 without adoption, 135 of 200 seeds failed `ExactGroups` and 24 `PromotionKeepsShownWrites`. `RemovedRuleTest` removes
+rules of the new design one at a time.
+
+## Events that weaken a run
+
+| Name | Set by | Why |
+|---|---|---|
+| `quorumOverridden` | Any `--force`, `sink remove`, a rollback of all disks of a site | Each lets a promotion proceed without a voter that has shown a write. A rolled-back site answers as a voter, but has forgotten its promises and what it has shown. |
+| `sourceRestored` | `restore --as source` | The sites that had a write may all be empty. |
+
+They hold for the rest of the run. So that the strict rules are exercised, an operator forces nothing unless its seed has the fault `FORCED_PROMOTION`.
+A plain `sink add` or `sink reset` sets neither, which is stricter than the model. That found a joining site that served before a majority knew of it.
+
+## Exemptions
+
+| # | Checker | Exempt | Proof |
+|--:|---|---|---|
+| 1 | `NoRefusalWithoutForce` | Runs with either event | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
+| 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden` | *Model.* The only site with the write need not answer. |
+| 3 | | After a restore, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
+| 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
+| 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
+| 6 | | All keys at the start of a `sink reset`, or at the admission that it approves | *Model.* Likewise. |
+| 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, in a run with either event | *Model.* The site cannot know what it has shown, and the operator has chosen its data. |
+| 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. |
+| 9 | | A state on another branch, if that branch has had the record that the site last held, or an equal absence | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. |
+| 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
+| 11 | | The list of a site that has lost its disks, and what a `sink reset` replaces | *Model.* The list was on those disks, and a reset is defined to list nothing. |
+| 12 | | A lost delete of which the site has no tombstone, if tombstones exceeded their bound or the run had either event | Deletes are unbounded and `replication.tombstone_max_bytes` is not, so some must be forgotten. Below the bound, a tombstone is purged only once all members have it, and then only those events can lose it. The key is still quarantined if it was shown (row 1), and lies in the window. |
+| 13 | | A row that `discard` may have removed, or `apply` if some other branch has its record | The operator has resolved it. |
+| 14 | `LossWithinReportedWindow` | A missing window for an epoch that is no ancestor, if it or the promotion had no majority, or if the run had either event together with a changed or emptied member | *Model.* No answering site need know the epoch. A window that *is* reported is always checked. |
+| 15 | | The writes of a site whose disks were rolled back | It has forgotten writes, and may have forgotten its own fence. If no sink had them, the run is the same as one without them. |
+| 16 | | The end of a window on another site's clock, if its source has lost its disks | The source's last time was on those disks. |
+| 17 | | A reply that a fault delayed past the end, if the commit precedes it | A process can be paused between its last check and the `write` to the socket. |
+| 18 | `LagNeverUnderstated` | A source's report between the loss of a sink's disks and its first contact with the empty sink; its reports about a sink on older disks | During a cut, no message distinguishes such a sink from an intact one. The sink's own reports are checked. |
+| 19 | | Writes that precede the rollback of their source | As row 15. |
+| 20 | | Clock jumps up to `ClockOffset.MAX_ERROR_MILLIS` | A process measures a jump by reading two clocks in turn, which has that error. The former tolerance for whole jumps is gone. |
+| 21 | `MajoritySourceWins` | Runs with a membership change, lost disks or `--above-epoch` | *Model*; `--above-epoch` exists to outrank a source. |
+| 22 | `AtomicTransactions`, `SafeLostWriteRecovery` | Sums and replacements by `lost-writes apply --overwrite` | The option is defined to replace part of a newer transaction. |
+| 23 | `SingleWritableSite` | Two sites with their link cut; runs with an emptied, added or removed site | No path connects the two sources, and promise 5 demands writes from each. A learner or a non-member passes no epoch on. `Convergence` checks those runs once the link is up. |
+| 24 | `AvailableSource` | 5 s after a fault in the source's own site; 7 s after a command that changes the source; a source on older disks that a sink has contradicted | An election, a drain, and row 15. |
+| 25 | `NoAnswerWithoutData` | A running node may stay ready for 2 s after the site's last disk is lost | It learns that from a timeout. It answers no request meanwhile. |
+| 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown | A node can crash after its request has left. The request's lease bounds the delay. |
+| 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |
+
+## Commands in the final phase
+
+`RecoveryRunbook` runs a command only after a status has asked for it for 8 s, and fails the run if no event explains the request.
+
+| Command | Accepted after |
 |---|---|
-| The source's figures ignore a sink's wipe | Until the first reply to the leader's current session or probe |
-| A refilled sink goes back | If neither the source nor a sink that it awaits holds the write. That found [bug 251](bug-251-refill-before-adoption.md). A second wipe no longer clears the lost epoch. |
-| A payload is lost after a wipe | If the wiped site could have listed it: its writer, or a later source |
-| An undone write's key is listed | If the listed payload is that write's |
-| A payload returns after `lost-writes apply` | Once per repetition and site |
-| Tombstones are missing after a change of sinks | For a reset, if one was purged while either site was no member; for a lost delete, if its source had no sink |
-| A window omits a removed site | If it was a sink neither at the promotion nor at an earlier one that had to cover its epoch, until it streams in that epoch. `unfenced_removed_sites` may state the window |
-| Lag shifts by a clock jump | At sites with several nodes or boots |
-| Failures labelled as bug 40 or 160 | Never |
+| `promote` | A failed or interrupted change of source, lost disks, or either event. Only here does the operator act without a hint: it knows that the source was emptied. |
+| `sink add` | A membership change, or either event |
+| `sink reset` | The same, or two sites that may have been learners at once |
+| Any `--force` | Either event, or two sites that may have been learners at once |
 
-Those for a wiped rival, source and sink went with bugs 1 to 3, and the retry in `LosslessHandover` with bug 27.
+## `headwater check`
 
-## Kept in the simulation
-
-| Exemption | Seeds | Argument |
-|---|--:|---|
-| A former source takes back its own writes | 1,169 | It showed them as a source. Two sites acknowledged writes and must converge ([bug 8](bug-008-restarted-source-takes-writes.md)). |
-| A reset sink goes back | 72 | The operator orders the overwrite. |
-| A reset is needed after purged tombstones, or after another reset | 111, 1 | Open: the rest of [bug 10](bug-010-purge-forces-reset.md). |
-| A wiped sink goes back when it is refilled in another epoch | 6 | No copy of the value may remain ([bug 7](bug-007-refilled-sink.md)). |
-| A window omits other lower epochs | 288 | Their sources were fenced or refilled before the promotion, so this takeover did not lose the writes. |
-| A reply after the window's end | 0 | A pause can directly precede any reply. `UndetectedFaultTest` scripts it; the commit must still be inside the window. |
-| A lost delete is not listed after its tombstone was purged | 189 | A cut-off source must accept any number of deletes in bounded space. The window covers them. |
-| A wiped site lists no lost write | 4 | The list was on its disks. |
-| A delete that its site repeated and replicated is not listed | 0 | Its effect is not lost. |
-| The source's figures ignore a sink's wipe | 396 | No message has reached it ([bug 12](bug-012-wiped-sink-reported-complete.md)). |
-| Such a time advances past the wipe, but past no write | 0 | A paused source reads acknowledgements from before the wipe. |
-| Lag shifts by a clock jump of the reporter, or of an earlier source | 24, 1 | Two boots share no monotonic clock ([bug 13](bug-013-clock-step-and-missing-partition.md)). Windows start at the same times, although no seed needed that. |
-| The source is unavailable just after a fault in its site or a takeover | 1,002 | Elections and drains take time, and so does the [wait for offers](availability-after-promotion.md). |
-| An adoption splits a transaction and lists a conflict | – | Bug 4: the new source must accept writes, the sink must not go back, and both must converge. |
-| `--overwrite` replaces newer writes and splits their transactions | – | The operator orders it. |
-| Six log entries pass the queue's trim threshold | – | They are in flight before the trim, so the queue is still bounded. |
-| No rollback erases the only evidence of a lost majority | – | [Undetectable](disk-rollback.md#a-lost-majority-and-a-second-disk-fault), and beyond a minority. |
-
-These came with restores and a fourth site. An independent model reviewed them; they were not counted.
-
-| Exemption | Argument |
-|---|---|
-| A node reports readiness for 2 s after its site's last disk is emptied | Its failure detection takes that long. |
-| A restored source is unavailable while it awaits a sink | The accepted cost of adoption. |
-| A former source lists no write that it has offered to a restore, or that came from a backup | The source has adopted or listed it. |
-| With four sites, a promotion that has gained a sink displaces a followed source | Both are followed, and neither sink knew of the other. |
-| An adoption gives a record that a site holds a new origin | The result must not get a lower origin than a state that the source has shown. The record must be from the epoch of a change of expiry, or a later one. `NoReplacedValueReturns` still checks its payload. |
-| A restore's conflict omits earlier offers that left the sum valid | They split no transaction. |
-| `EmptySinkContacts` ignores a contact for 100 ms, before a fault at the source, and behind a `Reset` | The withdrawal needs a commit, which a fault can lose. A closed session reads no `Hello`. |
-| `EndedCommandNeverActs`: a command with an unknown outcome, or a failed `apply`, acts for 6 s after its end or its site's last fault | The lease is 5 s, and a fault can delay a proposed entry. Open: [bug 27](bug-027-commands-fail-or-act-late.md). |
-| A late handover names a site that has left the drained epoch | That site rejects it, and is checked if it does not ([bug 320](bug-320-raised-epoch-refuses-promote.md)). |
-| A sink is added without a command | A restore renumbers earlier changes. A source cancels a removal that it has not made, and a sink that of its source. |
-
-Five rules that failed correct runs were [replaced](extended-simulation.md#verdicts-on-failing-seeds).
-
-## Kept in `headwater check`
-
-These were read, not counted. It sees only requests and replies, so some exemptions are limits of observation.
-
-| Exemption | Argument |
-|---|---|
-| A former source or a reset sink goes back; a reset voids earlier reports; a listed conflict splits a transaction | As above. |
-| A write need only begin before the window's end | As for the late reply; the commit time is not visible. |
-| A key's writes may fail for 5 s in a cut | An election. |
-| A forwarded write around a promotion has an unknown outcome | The reply does not name the source that ran it. The check cannot see such a write lost. |
-| An increment with an unknown outcome may explain a count that is also a lost write | Both produce that count. |
-| `verify` may differ in a partition with a known gap under `--small-bounds` | One root hash cannot separate a gap from a divergence. The last `verify` has no exemption. |
-| Admin commands are repeated until a timeout | They run during faults. This would also hide a failure on healthy sites, which only the simulation checks. |
+It sees only replies, so it exempts a former source while it rejoins, a reset sink, and the keys that were quarantined when its
+operator ran `discard`. It accepts `-DIVERGED` and a `sink reset` only after `promote --force`. Positions cannot order two
+branches there, so it compares counters and lists by value. Its exemption for reported conflicts is deleted.

@@ -101,12 +101,12 @@ final class RemovedRuleTest {
             "createMinoritySuccessor",
             code ->
                 code.loadConstant(9L)
-                    .iconst_1()
+                    .lconst_1()
                     .aload(2)
                     .invokestatic(
                         epochs,
                         "createEpoch",
-                        MethodTypeDesc.ofDescriptor("(JILjava/util/random/RandomGenerator;)J"))
+                        MethodTypeDesc.ofDescriptor("(JJLjava/util/random/RandomGenerator;)J"))
                     .lreturn())
         .assertCaught(
             MajoritySourceWins.class,
