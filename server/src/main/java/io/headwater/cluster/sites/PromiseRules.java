@@ -61,7 +61,7 @@ public record PromiseRules(String localSite) {
     }
 
     result = mergeRecords(followEpoch(result, highest), report);
-    if (document.epoch() == Epochs.NONE) {
+    if (lacksDeployment(document)) {
       result = result.withEpochs(result.epochs().withRootEpoch(reported.rootEpoch()));
     }
     // A learner may have followed a removed site.
@@ -184,7 +184,7 @@ public record PromiseRules(String localSite) {
     }
     Candidacy candidacy = Objects.requireNonNull(request.epochs().candidacy());
     SiteMetadata result = mergeRecords(merged.promiseEpoch(candidacy.record()), request);
-    return merged.epoch() == Epochs.NONE
+    return lacksDeployment(merged)
         ? result.withEpochs(result.epochs().withRootEpoch(request.epochs().rootEpoch()))
         : result;
   }
@@ -224,12 +224,12 @@ public record PromiseRules(String localSite) {
 
   /**
    * A majority that has promised an epoch shows that no majority had stored the removal of its
-   * candidate.
+   * candidate. A learner serves nothing until all members confirm its source, so it may follow any.
    */
   private boolean acceptsEpoch(SiteMetadata document, SiteReport report, EpochRecord record) {
     return acceptsSite(document, report, record.sourceSite())
-        || (Epochs.hasMajorityLevel(record.epoch())
-            && !record.legacy()
+        || (((Epochs.hasMajorityLevel(record.epoch()) && !record.legacy())
+                || !document.voterState().voter())
             && report.membership().isMember(record.sourceSite())
             && report.membership().revision().epoch() >= record.epoch());
   }
@@ -240,6 +240,11 @@ public record PromiseRules(String localSite) {
         && epoch > document.epoch()
         && !document.voterState().voter()
         && !document.epochs().hasCandidacy(epoch);
+  }
+
+  /** A voter without a root was migrated, and has yet to read the root from its partitions. */
+  private static boolean lacksDeployment(SiteMetadata document) {
+    return document.epochs().rootEpoch() == Epochs.NONE && !document.voterState().voter();
   }
 
   private boolean acceptsSite(SiteMetadata document, SiteReport report, String site) {

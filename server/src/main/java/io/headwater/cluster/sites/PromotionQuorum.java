@@ -12,6 +12,7 @@ import io.headwater.replication.takeover.PromotionRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +38,9 @@ public final class PromotionQuorum {
 
   /** The answers of the candidate and of the other members. */
   private final SortedMap<String, SiteAnswer> answers = new TreeMap<>();
+
+  /** The sites that have answered, but for which the candidate is not a member. */
+  private final Set<String> refusingSites = new TreeSet<>();
 
   /**
    * @param allAnswers by site, with that of {@code candidate}
@@ -66,8 +70,13 @@ public final class PromotionQuorum {
                 own.report().membership(),
                 (first, second) -> second.revision().isAfter(first.revision()) ? second : first);
     for (SiteAnswer answer : related) {
-      if (answer.report().site().equals(candidate) || membership.isMember(answer.report().site())) {
-        answers.put(answer.report().site(), answer);
+      SiteReport report = answer.report();
+      if (report.site().equals(candidate)) {
+        answers.put(candidate, answer);
+      } else if (!report.membership().acceptsSite(candidate, membership)) {
+        refusingSites.add(report.site());
+      } else if (membership.isMember(report.site())) {
+        answers.put(report.site(), answer);
       }
     }
   }
@@ -287,7 +296,9 @@ public final class PromotionQuorum {
     var descriptions = new TreeSet<String>();
     for (String site : membership.listMembersExcept(candidate)) {
       PartitionAnswer answer = getAnswers(partition).get(site);
-      if (!answers.containsKey(site)) {
+      if (refusingSites.contains(site)) {
+        descriptions.add("%s has removed %s".formatted(site, candidate));
+      } else if (!answers.containsKey(site)) {
         descriptions.add(site + " does not answer");
       } else if (answer == null) {
         descriptions.add("partition %d of %s has no leader".formatted(partition, site));

@@ -54,7 +54,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
   }
 
   /**
-   * Starts a raise of the epoch if it is revocable, if a member has promised a higher one that is
+   * Starts a raise of the epoch if it is revocable, if a site has promised a higher one that is
    * withdrawn, or if an operator has overridden a site's promise. Only the last needs no majority.
    *
    * @param allowsMinority whether a missing report shows that its site is unreachable
@@ -66,9 +66,16 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     }
     long withdrawnEpoch =
         reports.stream()
-            .filter(report -> document.membership().isMember(report.site()))
+            .filter(
+                report ->
+                    !report.epochs().isForeignTo(epochs)
+                        && report.epochs().mergeRecords(epochs.knownEpochs()).getLastActiveEpoch()
+                            <= epochs.promise())
+            .filter(
+                report ->
+                    report.epochs().isWithdrawn(report.getPromise())
+                        || epochs.isWithdrawn(report.getPromise()))
             .mapToLong(SiteReport::getPromise)
-            .filter(epochs::isWithdrawn)
             .reduce(Epochs.NONE, Math::max);
     long overriddenEpoch = getOverriddenEpoch(document);
     boolean overrides = overriddenEpoch >= epochs.promise();
@@ -81,7 +88,8 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
         listVoters(
             report ->
                 !report.epochs().isForeignTo(epochs)
-                    && report.epochs().getLastActiveEpoch() == epochs.promise());
+                    && report.epochs().mergeRecords(epochs.knownEpochs()).getLastActiveEpoch()
+                        == epochs.promise());
     if (document.membership().isMajority(voters)) {
       EpochRecord record =
           createRecord(Epochs.createSuccessor(floor, context.random()), /* forced= */ false);

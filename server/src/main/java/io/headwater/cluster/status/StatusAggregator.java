@@ -113,7 +113,7 @@ public final class StatusAggregator {
         loadingCauses.put(partition, sample.status().loadingCause().getDescription());
       }
     }
-    boolean isSource = source.equals(siteName);
+    boolean isSource = source.equals(siteName) && !document.epochs().isWithdrawn(epoch);
     PromotionReport promotion = isSource ? combinePromotions() : null;
     List<SiteStatus.Sink> sinks =
         isSource ? directive.remoteSites().stream().map(this::combineSink).toList() : List.of();
