@@ -56,6 +56,9 @@ public final class PartitionHarness {
   public boolean diskFull;
   public WriteObserver writeObserver = _ -> {};
 
+  /** Called whenever a replica becomes the leader. */
+  public Consumer<PartitionLeader> leadershipListener = _ -> {};
+
   /** A process with one replica. */
   public final class Node {
     public final SimulatedProcess process;
@@ -66,10 +69,22 @@ public final class PartitionHarness {
     /** Null unless the replica leads. */
     public PartitionLeader leader;
 
-    private Node(int nodeId, List<Integer> nodeIds) {
+    private final SimulatedDisk disk;
+    private final SimulatedHighWaterMark mark;
+
+    /** Takes the disks of {@code previous}, unless that is null. */
+    private Node(int nodeId, List<Integer> nodeIds, Node previous) {
+      disk = previous == null ? new SimulatedDisk() : previous.disk;
+      mark = previous == null ? new SimulatedHighWaterMark() : previous.mark;
       process = new SimulatedProcess(simulator, "node" + nodeId);
       scheduler = process.createScheduler();
-      engine = new MemoryEngineProvider(nodeId, process.createExecutor());
+      engine =
+          new MemoryEngineProvider(
+              previous == null
+                  ? MemoryEngineProvider.Image.EMPTY
+                  : previous.engine.getDurableImage(),
+              nodeId,
+              process.createExecutor());
       engine.setWriteBufferBytes(WRITE_BUFFER_BYTES);
       var context =
           new ReplicaContext(
@@ -103,8 +118,8 @@ public final class PartitionHarness {
       mesh.listen(process.getHostName());
       var environment =
           new LogEnvironment(
-              new SimulatedDisk(),
-              new SimulatedHighWaterMark(),
+              disk,
+              mark,
               process.getClock(),
               consensus,
               process.createSyncScheduler(),
@@ -160,6 +175,7 @@ public final class PartitionHarness {
                       .withRole(PartitionRole.SOURCE, new Version(1, 0)));
           leader.getEntryBuilder().commitEntry(() -> {});
         }
+        leadershipListener.accept(newLeader);
       }
 
       @Override
@@ -185,7 +201,7 @@ public final class PartitionHarness {
   /** Starts {@code replicaCount} voters, and waits until all have applied the source role. */
   public PartitionHarness(int replicaCount) {
     List<Integer> nodeIds = IntStream.range(0, replicaCount).boxed().toList();
-    nodeIds.forEach(nodeId -> nodes.add(new Node(nodeId, nodeIds)));
+    nodeIds.forEach(nodeId -> nodes.add(new Node(nodeId, nodeIds, null)));
     waitUntil(
         () ->
             nodes.stream()
@@ -193,6 +209,13 @@ public final class PartitionHarness {
                     node ->
                         node.replica.getAppliedState().role() == PartitionRole.SOURCE
                             && node.replica.getRaftGroup().getStatus().current()));
+  }
+
+  /** Crashes {@code node}, and starts it again on its disks. */
+  public void restartNode(Node node) {
+    node.process.crash();
+    int nodeId = nodes.indexOf(node);
+    nodes.set(nodeId, new Node(nodeId, IntStream.range(0, nodes.size()).boxed().toList(), node));
   }
 
   public static Key createKey(String name) {

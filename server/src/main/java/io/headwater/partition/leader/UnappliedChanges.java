@@ -6,6 +6,7 @@ import io.headwater.record.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,21 @@ public final class UnappliedChanges {
   }
 
   private final Map<Key, Node> newestNodes = new ConcurrentHashMap<>();
+
+  /** By slot group. An element stays after its entry is applied. */
+  private final AtomicReferenceArray<@Nullable PendingEntry> lastPublications =
+      new AtomicReferenceArray<>(Key.SLOT_GROUP_COUNT);
+
+  /** Call this before the evaluated state shows that {@code entry} publishes {@code group}. */
+  public void recordPublication(int group, PendingEntry entry) {
+    lastPublications.set(group, entry);
+  }
+
+  /** Returns the log index of the last publication of {@code group}, or the highest index. */
+  public long getPublicationIndex(int group) {
+    PendingEntry entry = lastPublications.get(group);
+    return entry == null ? Long.MAX_VALUE : entry.index;
+  }
 
   public boolean containsKey(Key key) {
     return newestNodes.containsKey(key);

@@ -63,9 +63,26 @@ public final class ReadPipeline {
     FAILED
   }
 
-  /** The states at a log {@code index} of the keys whose changes up to it were not yet applied. */
-  private record Overlay(long index, Map<Key, KeyState> states) {
-    static final Overlay EMPTY = new Overlay(0, Map.of());
+  /**
+   * The states at a log {@code index} of the keys whose changes up to it were not yet applied.
+   *
+   * @param publishedGroups the slot group that the unapplied entry {@code publicationIndex}, at or
+   *     below {@code index}, publishes, or none
+   */
+  private record Overlay(
+      long index, Map<Key, KeyState> states, long publishedGroups, long publicationIndex) {
+    static final Overlay EMPTY = new Overlay(0, Map.of(), SlotGroups.NONE, 0);
+
+    /**
+     * Returns the state to read a snapshot with {@code header} in. A group's changes are applied
+     * before its publication is evaluated, so the snapshot only has to ignore their undo rows.
+     */
+    PartitionState selectState(StoreHeader header) {
+      PartitionState state = header.state();
+      return header.applied().index() >= publicationIndex
+          ? state
+          : state.withUndo(state.undo().removeGroups(publishedGroups));
+    }
 
     /**
      * Returns the states to read instead of those of a snapshot with {@code header}, which was
@@ -154,10 +171,10 @@ public final class ReadPipeline {
       if (keys.isEmpty()
           || operation.containsScript()
           || !replica.isServing()
-          || restartGate.isClosed()
-          || hasPendingTransition(leader, keys)) {
+          || restartGate.isClosed()) {
         awaitingApply.add(operation);
       } else if (keys.size() > 1
+          || SlotGroups.containsKey(UndoLog.getPendingGroups(leader), keys.getFirst())
           || leader.getPendingState().getUnappliedChanges().containsKey(keys.getFirst())) {
         deferred.add(operation);
       } else if (tryExecuteCached(operation)) {
@@ -202,7 +219,7 @@ public final class ReadPipeline {
   private boolean tryCompleteFromMemory(PartitionLeader leader, Operation operation, long index) {
     List<Key> keys = operation.getKeys();
     Overlay overlay = keys.size() > 1 ? null : findOverlay(leader, keys, index);
-    if (overlay == null) {
+    if (overlay == null || overlay.publishedGroups != SlotGroups.NONE) {
       return false;
     }
     KeyState state = overlay.states.get(keys.getFirst());
@@ -232,12 +249,30 @@ public final class ReadPipeline {
   /** Returns null if a read of {@code keys} must wait until {@code index} is applied. */
   private @Nullable Overlay findOverlay(PartitionLeader leader, List<Key> keys, long index) {
     ReadFilter initialFilter = filter;
-    long unpublishedGroups = replica.getAppliedState().getUnpublishedGroups();
+    long pendingGroups = UndoLog.getPendingGroups(leader);
+    PartitionState applied = replica.getAppliedState();
+    UnappliedChanges unapplied = leader.getPendingState().getUnappliedChanges();
+    long publishedGroups = SlotGroups.NONE;
+    long publicationIndex = 0;
     Map<Key, KeyState> committedStates = new HashMap<>();
     for (Key key : keys) {
-      UnappliedChanges.Node node =
-          leader.getPendingState().getUnappliedChanges().findCommittedNode(key, index);
-      if (node == null || SlotGroups.containsKey(unpublishedGroups, key)) {
+      UnappliedChanges.Node node = unapplied.findCommittedNode(key, index);
+      boolean unpublished = SlotGroups.containsKey(applied.getUnpublishedGroups(), key);
+      if (SlotGroups.containsKey(pendingGroups, key)) {
+        // The node may lie on either side of the transition, and a publication may quarantine.
+        int group = key.getSlotGroup();
+        if (node != null
+            || SlotGroups.containsGroup(applied.divergence().groups(), group)
+            || keys.getFirst().getSlotGroup() != group) {
+          return null;
+        }
+        long lastIndex = unapplied.getPublicationIndex(group);
+        if (unpublished && lastIndex <= index) {
+          publishedGroups = SlotGroups.createMask(group);
+          publicationIndex = lastIndex;
+        }
+      }
+      if (node == null || unpublished) {
         continue;
       }
       KeyState state = findVisibleState(node.mutation);
@@ -246,19 +281,9 @@ public final class ReadPipeline {
       }
       committedStates.put(key, state);
     }
-    return hasPendingTransition(leader, keys) || hasFilterChanged(initialFilter)
+    return hasFilterChanged(initialFilter)
         ? null
-        : new Overlay(index, committedStates);
-  }
-
-  /**
-   * Returns whether the unapplied entries may publish a group of {@code keys}, or begin its repair.
-   * Otherwise they change either only its published state or only its unpublished one.
-   */
-  private static boolean hasPendingTransition(PartitionLeader leader, List<Key> keys) {
-    long groups = UndoLog.getPendingGroups(leader);
-    return groups != SlotGroups.NONE
-        && keys.stream().anyMatch(key -> SlotGroups.containsKey(groups, key));
+        : new Overlay(index, committedStates, publishedGroups, publicationIndex);
   }
 
   /** An equal filter may be a later one, with a whole repair between the two. */
@@ -295,7 +320,10 @@ public final class ReadPipeline {
       Overlay overlay,
       int initialAccessNumber,
       Consumer<Operation> onExecuted) {
-    boolean snapshotRequired = operation.getKeys().size() > 1 || operation.containsScript();
+    boolean snapshotRequired =
+        operation.getKeys().size() > 1
+            || operation.containsScript()
+            || overlay.publishedGroups != SlotGroups.NONE;
     Outcome outcome =
         executeOperation(
             operation, costClass, null, overlay, initialAccessNumber, snapshotRequired);
@@ -344,7 +372,7 @@ public final class ReadPipeline {
       Map<Key, KeyState> committedStates = overlay.states;
       if (snapshot != null) {
         StoreHeader header = StoreHeader.decodeHeader(snapshot.readHeader());
-        state = header.state();
+        state = overlay.selectState(header);
         view = PublishedView.createView(snapshot, state);
         committedStates = overlay.selectStates(header);
       }

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that a site refuses, because their records may precede what it has served. Each has a
- * row of {@link Table#QUARANTINED_KEYS}, whose key is the big-endian slot (2 bytes) and the key's
- * bytes, and whose value is empty. Between its publication and its listing, a key has a {@link
- * DivergedKey} row instead. No method reads the store for a slot group without such rows.
+ * row of {@link Table#QUARANTINED_KEYS}, whose key is the slot group (1 byte), the slot divided by
+ * 64 (1 byte) and the key's bytes, and whose value is empty. Between its publication and its
+ * listing, a key has a {@link DivergedKey} row instead. No method reads the store for a slot group
+ * without such rows.
  */
 public final class Quarantine {
   private static final byte[] NO_BYTES = {};
@@ -126,8 +127,8 @@ public final class Quarantine {
   private static byte[] encodeRowKey(Key key) {
     int slot = Slots.computeSlot(key.getBytes());
     return new ByteWriter(Short.BYTES + key.getBytes().length)
-        .writeByte(slot >>> Byte.SIZE)
-        .writeByte(slot)
+        .writeByte(key.getSlotGroup())
+        .writeByte(slot / Key.SLOT_GROUP_COUNT)
         .writeBytes(key.getBytes())
         .getBuffer();
   }

@@ -81,6 +81,12 @@ public final class UndoLog {
     if (changedGroups != SlotGroups.NONE) {
       requireStableGroups(leader, changedGroups, changedGroups);
       HashOrderedRows.deleteGroups(leader, Table.UNDO_ROWS, changedGroups);
+      for (int group : SlotGroups.listGroups(changedGroups)) {
+        leader
+            .getPendingState()
+            .getUnappliedChanges()
+            .recordPublication(group, leader.getEntryBuilder().getPendingEntry());
+      }
       leader
           .getEntryBuilder()
           .setState(
