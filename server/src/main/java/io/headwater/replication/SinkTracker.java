@@ -122,14 +122,7 @@ final class SinkTracker {
     state.source.additionRevision =
         Math.max(state.source.additionRevision, context.getDirective().revision());
     record.tombstonesReleased = true;
-
-    // The creation time is on the clock of the first source.
-    record.completeThroughMillis =
-        state.takeover.isOwnEpoch(state.history.getRootEpoch())
-            ? Watermark.subtractClockStep(
-                state.history.createdMillis(), state.clockOffset.backwardStepMillis())
-            : 0;
-
+    record.completeThroughMillis = state.source.emptyThroughMillis;
     return record;
   }
 

@@ -172,11 +172,12 @@ public final class ReplicationState {
     long latestMillis =
         source.sinks.values().stream()
             .mapToLong(record -> record.completeThroughMillis)
-            .reduce(sink.completeThroughMillis, Math::max);
+            .reduce(Math.max(sink.completeThroughMillis, source.emptyThroughMillis), Math::max);
     boolean discarded =
         latestMillis != 0 && (bootUnknown || Watermark.isInFuture(latestMillis, clock));
     if (discarded) {
       sink.completeThroughMillis = 0;
+      source.emptyThroughMillis = 0;
       source.sinks.values().forEach(record -> record.completeThroughMillis = 0);
     }
     return discarded;
@@ -196,6 +197,7 @@ public final class ReplicationState {
     sink.completeThroughMillis =
         Watermark.subtractClockStep(sink.completeThroughMillis, stepMillis);
     sink.sourceClockLeadMillis += stepMillis;
+    source.emptyThroughMillis = Watermark.subtractClockStep(source.emptyThroughMillis, stepMillis);
     for (SinkRecord record : source.sinks.values()) {
       record.completeThroughMillis =
           Watermark.subtractClockStep(record.completeThroughMillis, stepMillis);

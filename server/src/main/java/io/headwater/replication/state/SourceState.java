@@ -30,6 +30,13 @@ public final class SourceState {
   /** When a leader last ran without waiting for the sinks after an outage; 0 during that wait. */
   public long activeMillis;
 
+  /**
+   * At the first source, a time before its first write, through which an empty sink is complete; 0
+   * if it is unknown. Unlike the history's creation time, it follows the steps of this site's
+   * clock.
+   */
+  public long emptyThroughMillis;
+
   /** What its change index covers. */
   public IndexExtent changeIndex = IndexExtent.EMPTY;
 
@@ -71,6 +78,7 @@ public final class SourceState {
     sinks.clear();
     removedSinks.clear();
     additionPositions.clear();
+    emptyThroughMillis = 0;
   }
 
   void readFrom(ByteReader reader) {
@@ -85,6 +93,7 @@ public final class SourceState {
     additionRevision = reader.readVarint();
     drainRevision = reader.readVarint();
     activeMillis = reader.readVarint();
+    emptyThroughMillis = reader.readVarint();
     changeIndex = IndexExtent.readFrom(reader);
   }
 
@@ -98,6 +107,7 @@ public final class SourceState {
         additionPositions.entrySet(),
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeVarint(additionRevision).writeVarint(drainRevision).writeVarint(activeMillis);
+    writer.writeVarint(emptyThroughMillis);
     changeIndex.writeTo(writer);
   }
 

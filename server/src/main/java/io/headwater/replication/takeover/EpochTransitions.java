@@ -170,6 +170,8 @@ public final class EpochTransitions {
     state.groups =
         SlotGroupMap.createUniform(
             GroupState.createExact(HistoryPosition.ZERO, state.getInheritedHorizon()));
+    state.compensateClockStep(context.getClock());
+    state.source.emptyThroughMillis = root == null ? nowMillis : 0;
     History base = root == null ? new History(nowMillis, List.of(), List.of()) : state.history;
     state.history =
         LossWindows.markReportedPeriods(

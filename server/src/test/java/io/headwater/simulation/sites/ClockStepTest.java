@@ -42,6 +42,26 @@ final class ClockStepTest {
   }
 
   @Test
+  void stepDuringARebootHidesNoLagOfASinkThatIsAddedLater() {
+    sites = ScriptedSites.startSites(1);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.isolateSite(sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(OUTAGE_SECONDS);
+    SiteNode node = sites.findLeader(sites.siteA);
+    node.losePower();
+    node.jumpClock(STEP_MILLIS);
+    node.startProcess();
+    sites.runForSeconds(5);
+
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(1);
+
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteC).lagSeconds())
+        .isGreaterThan(OUTAGE_SECONDS);
+  }
+
+  @Test
   void stepBeforeALeaderChangeHidesNoLag() {
     writeDuringOutage(3);
     sites.deployment.getNodes().forEach(node -> node.jumpClock(STEP_MILLIS));
