@@ -79,6 +79,18 @@ class ArchitectureTest {
                       NONDETERMINISTIC_CALL.matcher(access.getTarget().getFullName()).matches()));
 
   @ArchTest
+  static final ArchRule CLIENT_PORT_READS_ONLY_THE_INJECTED_CLOCK =
+      noClasses()
+          .that()
+          .resideInAnyPackage("io.headwater.resp..", "io.headwater.frontend..")
+          .should()
+          .accessTargetWhere(
+              describe(
+                  "the target reads the system clock",
+                  (JavaAccess<?> access) ->
+                      NONDETERMINISTIC_CALL.matcher(access.getTarget().getFullName()).matches()));
+
+  @ArchTest
   static final ArchRule THREADS_AND_SOCKETS_ARE_INJECTED =
       noClasses()
           .that(DETERMINISTIC)

@@ -8,6 +8,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.LargeAllocations;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -263,6 +264,13 @@ public final class ReplyWriter {
     writeHeader(resp3 ? '=' : '$', bytes.length);
     buffer.writeBytes(bytes);
     writeLineEnd();
+  }
+
+  /** Writes the reply of {@code TIME}. */
+  public void writeTime(Instant time) {
+    writeArrayHeader(2);
+    writeBulk(Long.toString(time.getEpochSecond()));
+    writeBulk(Integer.toString(time.getNano() / 1000));
   }
 
   public void writeArrayHeader(long elementCount) {

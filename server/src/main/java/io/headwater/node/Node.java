@@ -98,7 +98,8 @@ public final class Node implements AutoCloseable {
             started.getCrossSiteService(),
             started.createScanForwarder(),
             started.getPeerNetwork(),
-            started::getTopology);
+            started::getTopology,
+            resources.logEnvironment().clock());
     stopSteps.push(clientServer::close);
     stopSteps.push(
         new AdminServer(

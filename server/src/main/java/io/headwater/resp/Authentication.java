@@ -18,6 +18,9 @@ final class Authentication {
   /** Bounds the reply memory and the password attempts of a connection without a user. */
   static final int MAX_UNAUTHENTICATED_REQUESTS = 32;
 
+  /** The category of the commands that need the role {@code admin}. */
+  static final String ADMIN_CATEGORY = "admin";
+
   private static final String DEFAULT_USER = "default";
   private static final String REQUIRED_ERROR = "NOAUTH Authentication required.";
   private static final String WRONG_PASSWORD_ERROR =
@@ -35,9 +38,9 @@ final class Authentication {
 
   private int unauthenticatedRequestCount;
 
-  Authentication(Connection connection) {
+  Authentication(Connection connection, @Nullable NodeSecurity security) {
     this.connection = connection;
-    security = connection.server.security;
+    this.security = security;
   }
 
   boolean isAuthenticated() {
@@ -120,7 +123,7 @@ final class Authentication {
 
   private static boolean isPermitted(Role role, Command command) {
     return role == Role.ADMIN
-        || (!command.category().equals(ServerCommands.ADMIN_CATEGORY)
+        || (!command.category().equals(ADMIN_CATEGORY)
             && (role == Role.READ_WRITE || command.access() != Command.Access.WRITE));
   }
 }

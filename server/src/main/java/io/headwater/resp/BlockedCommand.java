@@ -10,12 +10,12 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.resp.KeyWaiters.AttemptScope;
 import io.headwater.resp.KeyWaiters.RecordSize;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Periodic reads find replicated or forwarded writes, and leader changes
  * (journal/client-commands.md).
  */
-final class BlockedCommand {
+final class BlockedCommand implements Connection.CloseListener {
   private static final long MIN_POLL_MILLIS = 10;
   private static final long MAX_POLL_MILLIS = 500;
 
@@ -88,7 +88,31 @@ final class BlockedCommand {
     }
   }
 
+  /**
+   * What the command waits for.
+   *
+   * <pre>
+   * Running -> Sleeping -> Running -> Attempting -> Sleeping -> ... -> Ended
+   * </pre>
+   */
+  private sealed interface Phase {}
+
+  /** A read, or an attempt that {@link KeyWaiters} does not count. */
+  private record Running() implements Phase {}
+
+  /** An attempt that {@link KeyWaiters#tryStartAttempt} has counted in {@code scope}. */
+  private record Attempting(AttemptScope scope) implements Phase {}
+
+  /** A signal, or the timer that was set for {@code checkNumber}. */
+  private record Sleeping(long checkNumber) implements Phase {}
+
+  /** Nothing: the request is answered or has timed out, or its connection is closed. */
+  private record Ended() implements Phase {}
+
+  private final Session session;
   private final Connection connection;
+  private final NodeServices node;
+  private final KeyWaiters waiters;
   private final Request request;
   private final Invocation attempt;
   private final List<Key> awaitedKeys;
@@ -102,18 +126,23 @@ final class BlockedCommand {
   /** Whether an attempt since {@link #startNanos} has found all awaited keys empty. */
   private volatile boolean foundEmpty;
 
-  /** Null while a task is in progress, and after the reply. */
-  private volatile @Nullable Future<?> pollTimer;
-
-  /** The scope in which {@link KeyWaiters#tryStartAttempt} has counted the current attempt. */
-  private @Nullable AttemptScope attemptScope;
+  private volatile Phase phase = new Running();
+  private long checkCount;
 
   /** The scope for whose attempts this command is queued in {@link KeyWaiters}. */
   private @Nullable AttemptScope queuedScope;
 
   private BlockedCommand(
-      Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
-    this.connection = connection;
+      Session session,
+      NodeServices node,
+      KeyWaiters waiters,
+      Request request,
+      BlockingHandler handler,
+      Invocation attempt) {
+    this.session = session;
+    this.node = node;
+    this.waiters = waiters;
+    connection = session.getConnection();
     this.request = request;
     this.attempt = attempt;
     awaitedKeys = handler.selectAwaitedKeys(attempt.getKeys());
@@ -122,51 +151,68 @@ final class BlockedCommand {
   }
 
   static void submitCommand(
-      Connection connection, Request request, BlockingHandler handler, Invocation attempt) {
+      Session session,
+      NodeServices node,
+      KeyWaiters waiters,
+      Request request,
+      BlockingHandler handler,
+      Invocation attempt) {
     if (attempt.getKeys().isEmpty()) {
       // The attempt reports the invalid key count.
-      connection.session.submitTask(request, attempt);
+      session.submitTask(request, attempt);
       return;
     }
-    var command = new BlockedCommand(connection, request, handler, attempt);
+    Connection connection = session.getConnection();
+    var command = new BlockedCommand(session, node, waiters, request, handler, attempt);
     long waiterBytes = (long) KeyWaiters.BYTES_PER_KEY * command.awaitedKeys.size();
-    if (!connection.memory.tryCharge(waiterBytes, true)) {
-      throw new CommandException(Routing.MEMORY_ERROR);
+    if (!connection.getMemory().tryCharge(waiterBytes, true)) {
+      throw new CommandException(ClientErrors.MEMORY_ERROR);
     }
-    request.argumentBytes += waiterBytes;
+    request.addArgumentBytes(waiterBytes);
     connection.runBlocking(request, ReadAheadBuffer.Blocker.POP, command::startCommand);
   }
 
   /** One of the keys may have been created. Thread-safe. */
   void signalWrite() {
     if (!signalled.getAndSet(true)) {
-      connection.dispatcher.executeTask(
-          () -> {
-            Future<?> timer = pollTimer;
-            if (timer != null && timer.cancel(false)) {
-              checkKeys();
-            }
-          });
+      connection
+          .getScheduler()
+          .execute(
+              () -> {
+                if (isWaitingForCheck()) {
+                  checkKeys();
+                }
+              });
     }
   }
 
   /** Thread-safe. */
   boolean isWaitingForCheck() {
-    return pollTimer != null;
+    return phase instanceof Sleeping;
+  }
+
+  @Override
+  public void onEnding() {
+    signalWrite();
+  }
+
+  /** The queued tasks of a closed connection never complete. */
+  @Override
+  public void onClosed() {
+    endWait();
   }
 
   private void startCommand() {
-    startNanos = System.nanoTime();
-    connection.releaseAdmission(request);
-    connection.session.blockedCommand = this;
-    ServerState server = connection.server;
+    startNanos = node.clock().getNanoTime();
+    connection.getSequencer().releaseAdmission(request);
+    connection.setCloseListener(this);
     // Attempts without an element would overload the source, until a successful one times out.
     boolean queuedAtSink =
-        server.limits.forwardWrites()
-            && server.topology.get().sink()
-            && awaitedKeys.stream().anyMatch(server.keyWaiters::hasWaiter)
+        node.limits().forwardWrites()
+            && node.getTopology().sink()
+            && awaitedKeys.stream().anyMatch(waiters::hasWaiter)
             && BlockingHandler.hasValidArguments(attempt);
-    server.keyWaiters.addWaiter(awaitedKeys, this);
+    waiters.addWaiter(awaitedKeys, this);
     if (queuedAtSink) {
       checkKeys();
     } else {
@@ -176,48 +222,44 @@ final class BlockedCommand {
 
   /** Waits again if {@code task} replies with a null, and otherwise runs {@code continuation}. */
   private void submitTask(Task task, Runnable continuation) {
-    request.dropReply();
-    request.receivedNanos = System.nanoTime();
-    var routed =
-        new RoutedTask(
-            request,
-            task,
-            false,
-            () -> {
-              // The wait between two tasks has only the command's own timeout.
-              request.timeoutError = null;
-              request.timeoutHandler = null;
-              if (request.abandoned) {
-                connection.finishRequest(request);
-              } else if (request.reply.isError()) {
-                connection.server.keyWaiters.removeSharedSizes(awaitedKeys);
-                finishWithoutElement();
-              } else if (request.reply.isNull()) {
-                recordEmptyKeys();
-                scheduleCheck();
-              } else {
-                continuation.run();
-              }
-            });
+    request.restartRequest(node.clock().getNanoTime());
+    var routed = new RoutedTask(request, task, false, () -> finishTask(continuation));
     // An element that is popped for a disconnected client would be lost.
-    routed.cancelledByClose = true;
-    routed.backpressureHandler =
+    routed.cancelOnClose(
         () -> {
           leaveQueue();
           finishAttempt();
-        };
-    request.timeoutHandler = this::stopWaiting;
-    connection.submitTask(slot, routed);
+        });
+    request.setTimeoutHandler(this::stopWaiting);
+    session.getRouter().submitTask(slot, routed);
+  }
+
+  private void finishTask(Runnable continuation) {
+    // The wait between two tasks has only the command's own timeout.
+    request.setTimeoutError(null);
+    request.setTimeoutHandler(null);
+    if (request.getReply().isError() || request.getReply().isNull()) {
+      waiters.removeSharedSizes(awaitedKeys);
+    }
+    if (phase instanceof Ended) {
+      session.finishRequest(request);
+    } else if (request.getReply().isError()) {
+      finishWithoutElement();
+    } else if (request.getReply().isNull()) {
+      recordEmptyKeys();
+      scheduleCheck();
+    } else {
+      continuation.run();
+    }
   }
 
   /** An overdue attempt also answers the waiters that started before it, and await no other key. */
   private void recordEmptyKeys() {
-    KeyWaiters waiters = connection.server.keyWaiters;
-    waiters.removeSharedSizes(awaitedKeys);
+
     if (isAttemptOverdue()) {
       Set<Key> emptyKeys = Set.copyOf(awaitedKeys);
       for (BlockedCommand waiter : waiters.getWaiters(awaitedKeys.getFirst())) {
-        if (request.receivedNanos - waiter.startNanos > 0
+        if (request.getReceivedNanos() - waiter.startNanos > 0
             && emptyKeys.containsAll(waiter.awaitedKeys)) {
           waiter.foundEmpty = true;
           if (waiter.getRemainingMillis() <= 0) {
@@ -230,30 +272,34 @@ final class BlockedCommand {
   }
 
   private void scheduleCheck() {
-    request.releaseReplyReservation(connection.memory);
+    request.releaseReplyReservation(connection.getMemory());
     finishAttempt();
     long maxDelayMillis = isAttemptOverdue() ? MAX_POLL_MILLIS : getRemainingMillis();
     long delayMillis = signalled.get() ? 0 : Math.min(pollMillis, maxDelayMillis);
     pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
-    pollTimer =
-        connection
-            .channel
-            .eventLoop()
-            .schedule(this::checkKeys, delayMillis, TimeUnit.MILLISECONDS);
+    var sleeping = new Sleeping(++checkCount);
+    phase = sleeping;
+    connection
+        .getScheduler()
+        .schedule(
+            Duration.ofMillis(Math.max(0, delayMillis)),
+            () -> {
+              if (phase.equals(sleeping)) {
+                checkKeys();
+              }
+            });
   }
 
   private void checkKeys() {
-    pollTimer = null;
+    phase = new Running();
     boolean wasSignalled = signalled.getAndSet(false);
-    var check = new SizeTask(awaitedKeys, connection.server.keyWaiters, !wasSignalled);
+    var check = new SizeTask(awaitedKeys, waiters, !wasSignalled);
     submitUnlessEnded(check, () -> startAttempt(check.sizesByKey, wasSignalled));
   }
 
   /** Every waiter's periodic read sees an element, so only one attempt per element follows them. */
   private void startAttempt(Map<Key, RecordSize> sizesByKey, boolean wasSignalled) {
-    if (!connection.isOpen()) {
-      return;
-    }
+
     boolean overdue = isAttemptOverdue();
     if (tryStartAttemptOnPresentKey(sizesByKey, wasSignalled || overdue)) {
       return;
@@ -264,8 +310,8 @@ final class BlockedCommand {
         && tryStartAttempt(new AttemptScope(Set.copyOf(awaitedKeys), false), 1)) {
       return;
     }
-    if (overdue && -getRemainingMillis() > connection.server.limits.holdTimeout().toMillis()) {
-      request.reply.setError(Routing.formatFailure(connection.server, Failure.OVERLOADED, slot));
+    if (overdue && -getRemainingMillis() > node.limits().holdTimeout().toMillis()) {
+      request.getReply().setError(node.formatFailure(Failure.OVERLOADED, slot));
       finishWithoutElement();
     } else {
       scheduleCheck();
@@ -298,7 +344,7 @@ final class BlockedCommand {
       leaveQueue();
       queuedScope = scope;
     }
-    boolean started = connection.server.keyWaiters.tryStartQueuedAttempt(scope, maxCount, this);
+    boolean started = waiters.tryStartQueuedAttempt(scope, maxCount, this);
     if (started) {
       queuedScope = null;
       submitAttempt(scope);
@@ -307,7 +353,7 @@ final class BlockedCommand {
   }
 
   private boolean tryStartAttempt(AttemptScope scope, int maxCount) {
-    boolean started = connection.server.keyWaiters.tryStartAttempt(scope, maxCount);
+    boolean started = waiters.tryStartAttempt(scope, maxCount);
     if (started) {
       leaveQueue();
       submitAttempt(scope);
@@ -316,13 +362,13 @@ final class BlockedCommand {
   }
 
   private void submitAttempt(AttemptScope scope) {
-    attemptScope = scope;
+    phase = new Attempting(scope);
     submitUnlessEnded(attempt, this::finishCommand);
   }
 
   private void leaveQueue() {
     if (queuedScope != null) {
-      connection.server.keyWaiters.leaveQueue(queuedScope, this);
+      waiters.leaveQueue(queuedScope, this);
       queuedScope = null;
     }
   }
@@ -335,26 +381,25 @@ final class BlockedCommand {
   }
 
   private void finishAttempt() {
-    if (attemptScope != null) {
-      connection.server.keyWaiters.finishAttempt(attemptScope);
-      attemptScope = null;
+    if (phase instanceof Attempting(AttemptScope scope)) {
+      waiters.finishAttempt(scope);
+      phase = new Running();
     }
   }
 
   private void submitUnlessEnded(Task task, Runnable continuation) {
-    if (connection.session.authentication.isRevoked()) {
+    if (session.getAuthentication().isRevoked()) {
       connection.closeAfterReplies();
     }
     if (foundEmpty && getRemainingMillis() <= 0) {
       request.dropReply();
-      request.reply.writeNullArray();
+      request.getReply().writeNullArray();
       finishWithoutElement();
-    } else if (connection.server.topology.get().sink()
-        && !connection.server.limits.forwardWrites()) {
-      request.reply.setError(Routing.formatFailure(connection.server, Failure.READ_ONLY, slot));
+    } else if (node.getTopology().sink() && !node.limits().forwardWrites()) {
+      request.getReply().setError(node.formatFailure(Failure.READ_ONLY, slot));
       finishWithoutElement();
     } else if (connection.isReadAheadFull()) {
-      request.reply.setError(Routing.MEMORY_ERROR);
+      request.getReply().setError(ClientErrors.MEMORY_ERROR);
       finishWithoutElement();
     } else {
       submitTask(task, continuation);
@@ -363,7 +408,7 @@ final class BlockedCommand {
 
   private void finishWithoutElement() {
     stopWaiting();
-    connection.finishRequest(request);
+    session.finishRequest(request);
   }
 
   /** Discards the commands that waited behind this one if the connection is ending. */
@@ -371,23 +416,23 @@ final class BlockedCommand {
     if (connection.isEnding()) {
       connection.closeAfterReplies();
     }
-    removeWaiter();
+    endWait();
   }
 
   private long getRemainingMillis() {
-    return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(node.clock().getNanoTime() - startNanos);
   }
 
   private void finishCommand() {
-    removeWaiter();
-    connection.finishRequest(request);
+    endWait();
+    session.finishRequest(request);
   }
 
-  /** Also called when the connection closes, because its queued tasks then never complete. */
-  void removeWaiter() {
-    connection.session.blockedCommand = null;
+  private void endWait() {
+    connection.setCloseListener(null);
     leaveQueue();
     finishAttempt();
-    connection.server.keyWaiters.removeWaiter(awaitedKeys, this);
+    phase = new Ended();
+    waiters.removeWaiter(awaitedKeys, this);
   }
 }

@@ -75,11 +75,11 @@ public final class ClientMetrics {
     }
   }
 
-  final AtomicInteger connectionCount = new AtomicInteger();
-  final AtomicLong memoryBytes = new AtomicLong();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicLong memoryBytes = new AtomicLong();
 
   /** The copies of published messages that no socket has accepted yet. */
-  final AtomicLong unsentMessageBytes = new AtomicLong();
+  private final AtomicLong unsentMessageBytes = new AtomicLong();
 
   private final LongAdder[] counters =
       Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
@@ -110,6 +110,24 @@ public final class ClientMetrics {
 
   public Latencies getWriteLatencies() {
     return writeLatencies;
+  }
+
+  /** Returns a new account whose bytes count in {@link #getMemoryBytes}. */
+  MemoryAccount openAccount(ClientLimits limits) {
+    return new MemoryAccount(limits, memoryBytes);
+  }
+
+  /** Returns the new number of connections. */
+  int addConnections(int count) {
+    return connectionCount.addAndGet(count);
+  }
+
+  long getUnsentMessageBytes() {
+    return unsentMessageBytes.get();
+  }
+
+  void addUnsentMessageBytes(long bytes) {
+    unsentMessageBytes.addAndGet(bytes);
   }
 
   void addCount(Counter counter, long amount) {

@@ -1,6 +1,5 @@
 package io.headwater.resp;
 
-import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.record.Slots;
@@ -16,44 +15,48 @@ import java.util.stream.Collectors;
  * which followers {@code SLOTS} and {@code SHARDS} add.
  */
 final class ClusterCommands {
-  private ClusterCommands() {}
+  private final NodeServices services;
+  private final boolean tls;
 
-  static void addCommands(ServerCommands table) {
-    table.addQuery("cluster|slots", 2, ClusterCommands::writeSlots);
-    table.addQuery("cluster|shards", 2, ClusterCommands::writeShards);
+  ClusterCommands(NodeServices services, boolean tls) {
+    this.services = services;
+    this.tls = tls;
+  }
+
+  void addCommands(ServerCommands table) {
+    table.addQuery("cluster|slots", 2, (session, _, reply) -> writeSlots(session, reply));
+    table.addQuery("cluster|shards", 2, (session, _, reply) -> writeShards(session, reply));
     addView(table, "nodes", ClusterCommands::writeNodes);
     table.addQuery(
         "cluster|info",
         2,
-        (session, _, reply) ->
+        (_, _, reply) ->
             writeInfo(
-                new ClusterLayout(session.server.topology.get()),
-                session.server.service.isLoading(),
-                reply));
+                new ClusterLayout(services.getTopology()), services.service().isLoading(), reply));
     addView(
         table,
         "myid",
-        (layout, reply) -> reply.writeBulk(layout.formatNodeId(layout.topology.localNode())));
+        (layout, reply) -> reply.writeBulk(layout.formatNodeId(layout.getTopology().localNode())));
     table.addQuery(
         "cluster|keyslot",
         3,
         (_, arguments, reply) -> reply.writeInteger(Slots.computeSlot(arguments.getBytes(2))));
   }
 
-  private static void addView(
+  private void addView(
       ServerCommands table, String name, BiConsumer<ClusterLayout, ReplyWriter> writer) {
     table.addQuery(
         "cluster|" + name,
         2,
-        (session, _, reply) ->
-            writer.accept(new ClusterLayout(session.server.topology.get()), reply));
+        (_, _, reply) -> writer.accept(new ClusterLayout(services.getTopology()), reply));
   }
 
-  private static void writeSlots(Session session, Arguments arguments, ReplyWriter reply) {
-    ClusterLayout layout = new ClusterLayout(session.server.topology.get());
-    reply.writeArrayHeader(layout.ranges.size());
-    for (SlotRange range : layout.ranges) {
-      List<Node> nodes = ReplicaListing.listNodes(session, layout, range);
+  private void writeSlots(Session session, ReplyWriter reply) {
+    ClusterLayout layout = new ClusterLayout(services.getTopology());
+    reply.writeArrayHeader(layout.getRanges().size());
+    for (SlotRange range : layout.getRanges()) {
+      List<Node> nodes =
+          session.getSettings().getProfile().replicaListing().listNodes(layout, range);
       reply.writeArrayHeader(2L + nodes.size());
       reply.writeInteger(range.firstSlot());
       reply.writeInteger(range.lastSlot());
@@ -68,13 +71,18 @@ final class ClusterCommands {
   }
 
   /** Writes one shard for each combination of owner and replicas. */
-  private static void writeShards(Session session, Arguments arguments, ReplyWriter reply) {
-    ClusterLayout layout = new ClusterLayout(session.server.topology.get());
+  private void writeShards(Session session, ReplyWriter reply) {
+    ClusterLayout layout = new ClusterLayout(services.getTopology());
     Map<List<Node>, List<SlotRange>> shards =
-        layout.ranges.stream()
+        layout.getRanges().stream()
             .collect(
                 Collectors.groupingBy(
-                    range -> ReplicaListing.listNodes(session, layout, range),
+                    range ->
+                        session
+                            .getSettings()
+                            .getProfile()
+                            .replicaListing()
+                            .listNodes(layout, range),
                     LinkedHashMap::new,
                     Collectors.toList()));
     reply.writeArrayHeader(shards.size());
@@ -90,7 +98,7 @@ final class ClusterCommands {
           reply.writeBulk("nodes");
           reply.writeArrayHeader(nodes.size());
           for (Node node : nodes) {
-            boolean tls = session.server.security != null;
+
             reply.writeMapHeader(tls ? 8 : 7);
             reply.writeEntry("id", layout.formatNodeId(node));
             reply.writeEntry("port", node.clientPort());
@@ -110,7 +118,7 @@ final class ClusterCommands {
     StringBuilder text = new StringBuilder();
     long epoch = layout.computeEpoch();
     String failureFlag = layout.isIsolated() ? ",fail?" : ",fail";
-    for (Node node : layout.topology.nodes()) {
+    for (Node node : layout.getTopology().nodes()) {
       boolean reachable = layout.isReachable(node);
       // Libraries send KEYS to every primary, even a failed one without slots.
       if (!reachable && !layout.isIsolated() && layout.getRangesOf(node).isEmpty()) {
@@ -122,7 +130,7 @@ final class ClusterCommands {
                   layout.formatNodeId(node),
                   node.clientHost(),
                   node.clientPort(),
-                  Routing.isLocal(layout.topology, node) ? "myself," : "",
+                  Routing.isLocal(layout.getTopology(), node) ? "myself," : "",
                   reachable ? "" : failureFlag,
                   epoch,
                   reachable ? "connected" : "disconnected"));
@@ -140,9 +148,12 @@ final class ClusterCommands {
    */
   private static void writeInfo(ClusterLayout layout, boolean loading, ReplyWriter reply) {
     int servedCount =
-        layout.ranges.stream().filter(SlotRange::served).mapToInt(SlotRange::getSlotCount).sum();
+        layout.getRanges().stream()
+            .filter(SlotRange::served)
+            .mapToInt(SlotRange::getSlotCount)
+            .sum();
     long ownerCount =
-        layout.ranges.stream().map(range -> range.getOwner().nodeId()).distinct().count();
+        layout.getRanges().stream().map(range -> range.getOwner().nodeId()).distinct().count();
     List<String> lines =
         List.of(
             "cluster_state:" + (servedCount > 0 && !loading ? "ok" : "fail"),
@@ -150,7 +161,7 @@ final class ClusterCommands {
             "cluster_slots_ok:" + servedCount,
             "cluster_slots_pfail:0",
             "cluster_slots_fail:" + (Slots.SLOT_COUNT - servedCount),
-            "cluster_known_nodes:" + layout.topology.nodes().size(),
+            "cluster_known_nodes:" + layout.getTopology().nodes().size(),
             "cluster_size:" + ownerCount,
             "cluster_current_epoch:" + layout.computeEpoch(),
             "cluster_my_epoch:" + layout.computeEpoch());

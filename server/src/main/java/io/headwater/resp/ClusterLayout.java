@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 final class ClusterLayout {
   private static final Hasher64 NODE_ID_HASHER = Hashing.xxh3_64();
 
-  final Topology topology;
+  private final Topology topology;
 
   /** The slots of one partition; {@code nodes} starts with the owner, then the other replicas. */
   record SlotRange(int partition, int firstSlot, int lastSlot, boolean served, List<Node> nodes) {
@@ -33,11 +33,19 @@ final class ClusterLayout {
   }
 
   /** One range per partition, in the order of slots. */
-  final List<SlotRange> ranges;
+  private final List<SlotRange> ranges;
 
   ClusterLayout(Topology topology) {
     this.topology = topology;
     ranges = IntStream.range(0, topology.partitions().size()).mapToObj(this::createRange).toList();
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  List<SlotRange> getRanges() {
+    return ranges;
   }
 
   /** Returns whether this node reaches no majority, and so cannot tell which nodes have failed. */

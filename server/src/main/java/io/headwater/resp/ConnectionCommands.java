@@ -5,11 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.command.ReplyWriter;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import io.headwater.keyspace.KeyValueService;
 
 /** Commands that read or change the state of a connection. */
 final class ConnectionCommands {
@@ -19,8 +15,9 @@ final class ConnectionCommands {
 
   private ConnectionCommands() {}
 
-  static void addCommands(ServerCommands table) {
-    table.addQuery("ping", -1, ConnectionCommands::replyToPing);
+  static void addCommands(ServerCommands table, KeyValueService service) {
+    table.addQuery(
+        "ping", -1, (session, arguments, reply) -> replyToPing(service, session, arguments, reply));
     table.addQuery("echo", 2, (_, arguments, reply) -> reply.writeBulk(arguments.getBytes(1)));
     table.addQuery("select", 2, ConnectionCommands::selectDatabase);
     // Slots never migrate between partitions, so there is no state for ASKING to change.
@@ -33,26 +30,24 @@ final class ConnectionCommands {
     table.addSessionCommand("auth", -2, ConnectionCommands::authenticateUser);
     table.addSessionCommand("reset", 1, ConnectionCommands::resetSession);
     table.addSessionCommand("quit", -1, ConnectionCommands::closeConnection);
-    table.addQuery("client|id", 2, (session, _, reply) -> reply.writeInteger(session.id));
     table.addQuery(
-        "client|info", 2, (session, _, reply) -> reply.writeText(formatSession(session)));
-    table.addQuery("client|list", -2, ConnectionCommands::listClients);
+        "client|id", 2, (session, _, reply) -> reply.writeInteger(session.getSettings().getId()));
+
     table.addQuery("client|getname", 2, ConnectionCommands::getName);
     table.addSessionCommand("client|setname", 3, ConnectionCommands::setName);
     table.addSessionCommand("client|setinfo", 4, ConnectionCommands::setLibrary);
   }
 
-  private static void replyToPing(Session session, Arguments arguments, ReplyWriter reply) {
+  private static void replyToPing(
+      KeyValueService service, Session session, Arguments arguments, ReplyWriter reply) {
     if (session.isInSubscriberMode() && arguments.getCount() <= 2) {
       reply.writeArrayHeader(2);
       reply.writeBulk("pong");
       reply.writeBulk(arguments.getCount() == 1 ? new byte[0] : arguments.getBytes(1));
       return;
     }
-    if (arguments.getCount() <= 2
-        && !session.subscriptions.isSubscribed()
-        && session.server.service.isLoading()) {
-      throw new CommandException(Routing.LOADING_ERROR);
+    if (arguments.getCount() <= 2 && !session.isSubscribed() && service.isLoading()) {
+      throw new CommandException(ClientErrors.LOADING_ERROR);
     }
     switch (arguments.getCount()) {
       case 1 -> reply.writeStatus("PONG");
@@ -69,12 +64,12 @@ final class ConnectionCommands {
   }
 
   private static void setReadOnly(Session session, boolean readOnly, ReplyWriter reply) {
-    session.readOnly = readOnly;
+    session.getSettings().setReadOnly(readOnly);
     reply.writeOk();
   }
 
   private static void negotiateProtocol(Session session, Arguments arguments, ReplyWriter reply) {
-    long version = session.resp3 ? 3 : 2;
+    long version = session.getSettings().isResp3() ? 3 : 2;
     if (arguments.getCount() > 1) {
       version =
           arguments.parseLong(
@@ -83,11 +78,12 @@ final class ConnectionCommands {
     if (version != 2 && version != 3) {
       throw new CommandException("NOPROTO unsupported protocol version");
     }
-    String name = session.name;
+    String name = session.getSettings().getName();
     for (int index = 2; index < arguments.getCount(); index++) {
       if (arguments.isKeyword(index, "auth") && index + 2 < arguments.getCount()) {
-        session.authentication.authenticateUser(
-            arguments.getExcerpt(index + 1), arguments.getBytes(index + 2));
+        session
+            .getAuthentication()
+            .authenticateUser(arguments.getExcerpt(index + 1), arguments.getBytes(index + 2));
         index += 2;
       } else if (arguments.isKeyword(index, "setname") && index + 1 < arguments.getCount()) {
         name = parseName(arguments, ++index, NAME_ERROR);
@@ -96,20 +92,20 @@ final class ConnectionCommands {
             "ERR Syntax error in HELLO option '" + arguments.getExcerpt(index) + "'");
       }
     }
-    if (!session.authentication.isAuthenticated()) {
+    if (!session.getAuthentication().isAuthenticated()) {
       throw new CommandException(
           "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO"
               + " <proto> AUTH <user> <pass> option can be used to authenticate the client and"
               + " select the RESP protocol version at the same time");
     }
-    session.name = name;
-    session.resp3 = version == 3;
-    ReplyWriter greeting = new ReplyWriter(session.resp3);
+    session.getSettings().setName(name);
+    session.getSettings().setResp3(version == 3);
+    ReplyWriter greeting = new ReplyWriter(session.getSettings().isResp3());
     greeting.writeMapHeader(7);
     greeting.writeEntry("server", "headwater");
     greeting.writeEntry("version", InfoCommands.COMPATIBLE_VERSION);
     greeting.writeEntry("proto", version);
-    greeting.writeEntry("id", session.id);
+    greeting.writeEntry("id", session.getSettings().getId());
     greeting.writeEntry("mode", "cluster");
     greeting.writeEntry("role", "master");
     greeting.writeBulk("modules");
@@ -121,42 +117,33 @@ final class ConnectionCommands {
     if (arguments.getCount() > 3) {
       throw CommandException.createSyntaxError();
     }
-    session.authentication.authenticateUser(
-        arguments.getCount() == 3 ? arguments.getExcerpt(1) : null,
-        arguments.getBytes(arguments.getCount() - 1));
+    session
+        .getAuthentication()
+        .authenticateUser(
+            arguments.getCount() == 3 ? arguments.getExcerpt(1) : null,
+            arguments.getBytes(arguments.getCount() - 1));
     reply.writeOk();
   }
 
   private static void resetSession(Session session, Arguments arguments, ReplyWriter reply) {
-    session.transaction.resetState();
-    session.subscriptions.removeAllNames();
-    session.authentication.clearUser();
-    session.resp3 = false;
-    session.readOnly = false;
-    session.name = "";
+    session.resetSession();
     reply.writeStatus("RESET");
   }
 
   private static void closeConnection(Session session, Arguments arguments, ReplyWriter reply) {
-    session.connection.closeAfterReplies();
+    session.getConnection().closeAfterReplies();
     reply.writeOk();
   }
 
-  private static void listClients(Session session, Arguments arguments, ReplyWriter reply) {
-    reply.writeText(
-        session.server.sessions.stream()
-            .filter(ClientKillCommand.parseFilters(session, arguments, false))
-            .sorted(Comparator.comparingLong(other -> other.id))
-            .map(ConnectionCommands::formatSession)
-            .collect(Collectors.joining()));
-  }
-
   private static void getName(Session session, Arguments arguments, ReplyWriter reply) {
-    reply.writeBulk(session.name.isEmpty() ? null : session.name.getBytes(ISO_8859_1));
+    reply.writeBulk(
+        session.getSettings().getName().isEmpty()
+            ? null
+            : session.getSettings().getName().getBytes(ISO_8859_1));
   }
 
   private static void setName(Session session, Arguments arguments, ReplyWriter reply) {
-    session.name = parseName(arguments, 2, NAME_ERROR);
+    session.getSettings().setName(parseName(arguments, 2, NAME_ERROR));
     reply.writeOk();
   }
 
@@ -164,8 +151,8 @@ final class ConnectionCommands {
     String attribute = arguments.getExcerpt(2);
     String error = "ERR " + attribute + " cannot contain spaces, newlines or special characters.";
     switch (arguments.getKeyword(2)) {
-      case "lib-name" -> session.libraryName = parseName(arguments, 3, error);
-      case "lib-ver" -> session.libraryVersion = parseName(arguments, 3, error);
+      case "lib-name" -> session.getSettings().setLibraryName(parseName(arguments, 3, error));
+      case "lib-ver" -> session.getSettings().setLibraryVersion(parseName(arguments, 3, error));
       default -> throw new CommandException("ERR Unrecognized option '" + attribute + "'");
     }
     reply.writeOk();
@@ -181,26 +168,5 @@ final class ConnectionCommands {
       throw new CommandException(errorMessage);
     }
     return name;
-  }
-
-  private static String formatSession(Session session) {
-    return "id=%d addr=%s laddr=%s name=%s age=%d flags=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n"
-        .formatted(
-            session.id,
-            formatAddress(session.connection.channel.remoteAddress()),
-            formatAddress(session.connection.channel.localAddress()),
-            session.name,
-            session.getAgeSeconds(),
-            session.subscriptions.isSubscribed() ? "P" : session.readOnly ? "r" : "N",
-            session.authentication.getUserName(),
-            session.resp3 ? 3 : 2,
-            session.libraryName,
-            session.libraryVersion);
-  }
-
-  static String formatAddress(@Nullable SocketAddress address) {
-    return address instanceof InetSocketAddress socket
-        ? socket.getHostString() + ":" + socket.getPort()
-        : "";
   }
 }

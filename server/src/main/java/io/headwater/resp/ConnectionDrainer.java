@@ -1,6 +1,7 @@
 package io.headwater.resp;
 
 import io.headwater.resp.ClientMetrics.Counter;
+import io.headwater.runtime.Clock;
 import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.List;
@@ -21,19 +22,21 @@ final class ConnectionDrainer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final ClientMetrics metrics;
-  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Clock clock;
+  private final Set<SocketConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  ConnectionDrainer(ClientMetrics metrics) {
+  ConnectionDrainer(ClientMetrics metrics, Clock clock) {
+    this.clock = clock;
     this.metrics = metrics;
   }
 
   /** Thread-safe. After {@link #closeConnections}, it closes {@code connection}. */
-  void addConnection(Connection connection) {
+  void addConnection(SocketConnection connection) {
     connections.add(connection);
-    connection.channel.closeFuture().addListener(_ -> connections.remove(connection));
+    connection.getChannel().closeFuture().addListener(_ -> connections.remove(connection));
     if (closed) {
-      var _ = connection.channel.close();
+      var _ = connection.getChannel().close();
     }
   }
 
@@ -41,36 +44,29 @@ final class ConnectionDrainer {
   void closeConnections() {
     closed = true;
     List<ChannelFuture> closeFutures =
-        connections.stream().map(connection -> connection.channel.close()).toList();
+        connections.stream().map(connection -> connection.getChannel().close()).toList();
     closeFutures.forEach(ChannelFuture::awaitUninterruptibly);
   }
 
   /** Blocks, so it must not run on an event loop. */
   void drainConnections() throws InterruptedException {
     waitForQuietPeriod();
-    for (Connection connection : connections) {
-      connection
-          .channel
-          .eventLoop()
-          .execute(
-              () -> {
-                connection.closeAfterReplies();
-                connection.dispatcher.markChanged(connection);
-              });
+    for (SocketConnection connection : connections) {
+      connection.getScheduler().execute(connection::closeAfterReplies);
     }
-    long deadlineNanos = System.nanoTime() + REPLY_TIMEOUT.toNanos();
-    while (!connections.stream().allMatch(connection -> connection.channel.isOutputShutdown())
-        && System.nanoTime() - deadlineNanos < 0) {
+    long deadlineNanos = clock.getNanoTime() + REPLY_TIMEOUT.toNanos();
+    while (!connections.stream().allMatch(connection -> connection.getChannel().isOutputShutdown())
+        && clock.getNanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
   private void waitForQuietPeriod() throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + REDIRECT_TIMEOUT.toNanos();
+    long deadlineNanos = clock.getNanoTime() + REDIRECT_TIMEOUT.toNanos();
     long previousCount = -1;
     while (!connections.isEmpty()
         && countKeyRequests() != previousCount
-        && System.nanoTime() - deadlineNanos < 0) {
+        && clock.getNanoTime() - deadlineNanos < 0) {
       previousCount = countKeyRequests();
       Thread.sleep(QUIET_PERIOD);
     }

@@ -3,13 +3,12 @@ package io.headwater.resp;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
-import io.netty.util.concurrent.EventExecutor;
+import io.headwater.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -21,15 +20,9 @@ import org.jspecify.annotations.Nullable;
  * sockets: it takes all completions, makes one submission per partition and path, and flushes each
  * connection once.
  */
-final class Dispatcher {
-  /** How often held commands are routed again. */
-  static final int RETRY_INTERVAL_MILLIS = 10;
-
-  final AdmissionControl admissionControl = new AdmissionControl();
-  final InputAllocator inputAllocator = new InputAllocator();
-
-  private final EventExecutor eventLoop;
-  private final ServerState server;
+final class Dispatcher implements ConnectionLoop {
+  final NodeServices node;
+  private final Scheduler scheduler;
   private final StallDetector stallDetector;
   private final Recorder readLatencies;
   private final Recorder writeLatencies;
@@ -38,8 +31,8 @@ final class Dispatcher {
   private final AtomicReference<@Nullable RequestBatch> completedBatches = new AtomicReference<>();
   private final AtomicBoolean turnScheduled = new AtomicBoolean();
   private final ArrayDeque<SlotQueue> readyQueues = new ArrayDeque<>();
-  private final ArrayDeque<Connection> changedConnections = new ArrayDeque<>();
-  private final List<Connection> waitingSubscribers = new ArrayList<>();
+  private final ArrayDeque<Runnable> turnSteps = new ArrayDeque<>();
+  private final List<Runnable> stepsAfterInput = new ArrayList<>();
   private final List<SlotQueue> heldQueues = new ArrayList<>();
   private final Int2ObjectOpenHashMap<List<RequestBatch>> writes = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<List<RequestBatch>> reads = new Int2ObjectOpenHashMap<>();
@@ -48,12 +41,12 @@ final class Dispatcher {
   private boolean inTurn;
   private long turnNanos;
 
-  Dispatcher(EventExecutor eventLoop, ServerState server) {
-    this.eventLoop = eventLoop;
-    this.server = server;
-    stallDetector = new StallDetector(server.limits.holdTimeout());
-    readLatencies = server.metrics.getReadLatencies().createRecorder();
-    writeLatencies = server.metrics.getWriteLatencies().createRecorder();
+  Dispatcher(Scheduler scheduler, NodeServices node) {
+    this.scheduler = scheduler;
+    this.node = node;
+    stallDetector = new StallDetector(node.limits().holdTimeout());
+    readLatencies = node.metrics().getReadLatencies().createRecorder();
+    writeLatencies = node.metrics().getWriteLatencies().createRecorder();
   }
 
   /** Hands a batch back to the event loop. Thread-safe; only the first of a turn wakes the loop. */
@@ -73,45 +66,44 @@ final class Dispatcher {
     }
   }
 
-  /** Lets {@code connection} write replies and resume parsing in this turn. */
-  void markChanged(Connection connection) {
-    if (!connection.changed) {
-      connection.changed = true;
-      changedConnections.add(connection);
-      ensureTurn();
-    }
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(task);
   }
 
-  /**
-   * Lets {@code subscriber} write its messages after the loop has read its sockets. Netty runs
-   * tasks for up to a second without that, and another thread can queue messages without a pause.
-   */
-  void scheduleMessages(Connection subscriber) {
-    waitingSubscribers.add(subscriber);
-    if (waitingSubscribers.size() == 1) {
-      scheduleTask(
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    scheduler.schedule(delay, task);
+  }
+
+  @Override
+  public void runInTurn(Runnable step) {
+    turnSteps.add(step);
+    ensureTurn();
+  }
+
+  @Override
+  public void runAfterInput(Runnable step) {
+    stepsAfterInput.add(step);
+    if (stepsAfterInput.size() == 1) {
+      schedule(
+          Duration.ZERO,
           () -> {
-            waitingSubscribers.forEach(this::markChanged);
-            waitingSubscribers.clear();
-          },
-          0);
+            stepsAfterInput.forEach(this::runInTurn);
+            stepsAfterInput.clear();
+          });
     }
   }
 
-  /** Stops {@code queue} from dispatching for up to {@link #RETRY_INTERVAL_MILLIS}. */
+  /** Stops {@code queue} from dispatching for up to {@link #RETRY_INTERVAL}. */
   void holdQueue(SlotQueue queue) {
     if (!queue.held) {
       queue.held = true;
       heldQueues.add(queue);
       if (heldQueues.size() == 1) {
-        scheduleTask(this::releaseQueues, RETRY_INTERVAL_MILLIS);
+        schedule(RETRY_INTERVAL, this::releaseQueues);
       }
     }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The tasks are short-lived and return nothing.
-  void scheduleTask(Runnable task, long delayMillis) {
-    eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
   }
 
   boolean isStalled(int partition) {
@@ -138,16 +130,13 @@ final class Dispatcher {
   }
 
   /** Records a task that ran. Tasks without keys are scans, which would distort the read p99. */
-  void recordExecution(Session session, RoutedTask routed) {
+  void recordExecution(TaskRouter.Listener listener, RoutedTask routed) {
     if (!routed.task.getKeys().isEmpty()) {
       boolean write = routed.task.isWrite();
-      server.metrics.addCount(write ? Counter.WRITES : Counter.READS, 1);
+      node.metrics().addCount(write ? Counter.WRITES : Counter.READS, 1);
       (write ? writeLatencies : readLatencies)
-          .recordValue(Math.max(0, turnNanos - routed.request.receivedNanos) / 1000);
-      server.slowLog.recordRequest(session, routed.request, turnNanos);
-      if (write) {
-        server.keyWaiters.signalWrites(routed.task.getSignalledKeys());
-      }
+          .recordValue(Math.max(0, turnNanos - routed.request.getReceivedNanos()) / 1000);
+      listener.onTaskExecuted(routed.request, routed.task, turnNanos);
     }
   }
 
@@ -167,20 +156,7 @@ final class Dispatcher {
 
   private void scheduleTurn() {
     if (!turnScheduled.get() && turnScheduled.compareAndSet(false, true)) {
-      executeTask(turnTask);
-    }
-  }
-
-  /** Runs {@code task} on the event loop, unless the server is closed. Thread-safe. */
-  void executeTask(Runnable task) {
-    executeTask(eventLoop, task);
-  }
-
-  static void executeTask(EventExecutor eventLoop, Runnable task) {
-    try {
-      eventLoop.execute(task);
-    } catch (RejectedExecutionException _) {
-      // The server is closed, and so are the connections that awaited the task.
+      execute(turnTask);
     }
   }
 
@@ -189,12 +165,10 @@ final class Dispatcher {
     inTurn = true;
     try {
       finishCompletedBatches();
-      while (!readyQueues.isEmpty() || !changedConnections.isEmpty()) {
+      while (!readyQueues.isEmpty() || !turnSteps.isEmpty()) {
         dispatchQueues();
-        for (int count = changedConnections.size(); count > 0; count--) {
-          Connection connection = changedConnections.removeFirst();
-          connection.changed = false;
-          connection.advanceConnection();
+        for (int count = turnSteps.size(); count > 0; count--) {
+          turnSteps.removeFirst().run();
         }
       }
     } finally {
@@ -204,7 +178,7 @@ final class Dispatcher {
 
   private void finishCompletedBatches() {
     RequestBatch batch = completedBatches.getAndSet(null);
-    turnNanos = System.nanoTime();
+    turnNanos = node.clock().getNanoTime();
     while (batch != null) {
       RequestBatch next = batch.nextCompleted;
       batch.nextCompleted = null;
@@ -219,13 +193,13 @@ final class Dispatcher {
     if (readyQueues.isEmpty()) {
       return;
     }
-    Topology topology = server.topology.get();
+    Topology topology = node.getTopology();
     while (!readyQueues.isEmpty()) {
       SlotQueue queue = readyQueues.removeFirst();
       queue.ready = false;
       queue.dispatchTasks(topology);
     }
-    KeyValueService service = server.service;
+    KeyValueService service = node.service();
     submitBatches(reads, (partition, batches) -> service.submitReads(partition, false, batches));
     submitBatches(
         followerReads, (partition, batches) -> service.submitReads(partition, true, batches));

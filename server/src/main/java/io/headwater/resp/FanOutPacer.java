@@ -1,5 +1,6 @@
 package io.headwater.resp;
 
+import io.headwater.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -17,6 +18,7 @@ final class FanOutPacer {
   private final LongSupplier unsentMessageBytes;
   private final LongSupplier usedBytes;
   private final long totalMemoryBytes;
+  private final Clock clock;
 
   /** The paced bytes, less all that subscribers have drained since. Zero after a drain timeout. */
   private long pacedBytes;
@@ -25,7 +27,9 @@ final class FanOutPacer {
   private long expectedUnsentBytes;
 
   /** {@code usedBytes} is the memory of all clients, including {@code unsentMessageBytes}. */
-  FanOutPacer(LongSupplier unsentMessageBytes, LongSupplier usedBytes, long totalMemoryBytes) {
+  FanOutPacer(
+      LongSupplier unsentMessageBytes, LongSupplier usedBytes, long totalMemoryBytes, Clock clock) {
+    this.clock = clock;
     this.unsentMessageBytes = unsentMessageBytes;
     this.usedBytes = usedBytes;
     this.totalMemoryBytes = totalMemoryBytes;
@@ -39,8 +43,8 @@ final class FanOutPacer {
       long bytes = unsentMessageBytes.getAsLong();
       if (bytes < minBytes) {
         minBytes = bytes;
-        progressNanos = System.nanoTime();
-      } else if (System.nanoTime() - progressNanos >= DRAIN_TIMEOUT.toNanos()) {
+        progressNanos = clock.getNanoTime();
+      } else if (clock.getNanoTime() - progressNanos >= DRAIN_TIMEOUT.toNanos()) {
         pacedBytes = 0;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());

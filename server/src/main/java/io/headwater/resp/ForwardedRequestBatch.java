@@ -21,7 +21,7 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
   public long getMaxReplyBytes() {
     return Math.min(
         CrossSiteService.MAX_FORWARDED_BYTES,
-        batch.tasks.stream().mapToLong(routed -> routed.request.chargedReplyBytes).sum());
+        batch.tasks.stream().mapToLong(routed -> routed.request.getChargedReplyBytes()).sum());
   }
 
   @Override
@@ -46,11 +46,18 @@ record ForwardedRequestBatch(RequestBatch batch) implements ForwardedBatch {
                   .getMessage());
     } else if (requiredReplyBytes > 0) {
       // The reply may grow before the task runs again.
-      batch.tasks.get(executedCount).request.requiredReplyBytes =
-          requiredReplyBytes + requiredReplyBytes / 8L;
+      batch
+          .tasks
+          .get(executedCount)
+          .request
+          .setRequiredReplyBytes(requiredReplyBytes + requiredReplyBytes / 8L);
     }
-    batch.queue.connection.server.metrics.addCount(
-        ClientMetrics.Counter.FORWARDED_COMMANDS, executedCount);
+    batch
+        .queue
+        .dispatcher
+        .node
+        .metrics()
+        .addCount(ClientMetrics.Counter.FORWARDED_COMMANDS, executedCount);
     batch.completeBatch(position);
   }
 

@@ -13,13 +13,13 @@ import java.util.IdentityHashMap;
  * {@link SubscriberCounts}, so each is hashed or decoded once.
  */
 final class ForwardedTaskFactory {
-  private final ServerState server;
+  private final ScriptContext context;
   private final IdentityHashMap<byte[], Script> scriptsBySource = new IdentityHashMap<>(1);
   private byte[] lastEncodedCounts = new byte[0];
   private SubscriberCounts lastCounts = SubscriberCounts.EMPTY;
 
-  ForwardedTaskFactory(ServerState server) {
-    this.server = server;
+  ForwardedTaskFactory(ScriptContext context) {
+    this.context = context;
   }
 
   /** A script call can have two arguments before it: an empty one, and its counts. */
@@ -27,21 +27,21 @@ final class ForwardedTaskFactory {
     boolean hasCounts = forwarded.getBytes(0).length == 0;
     Arguments arguments =
         hasCounts ? new Arguments(forwarded.getRemaining(2).toArray(byte[][]::new)) : forwarded;
-    Command command = server.commands.resolveCommand(arguments);
+    Command command = context.commands().get().resolveCommand(arguments);
     boolean write = command.name().equals("eval");
     if (!write && !command.name().equals("eval_ro")) {
-      return server.createTask(command, arguments);
+      return ServerCommands.createTask(command, arguments);
     }
     ScriptTask task =
         ScriptCommands.createCall(
-            server, arguments, write ? Access.WRITE : Access.READ, (_, _) -> getScript(arguments));
+            context, arguments, write ? Access.WRITE : Access.READ, this::getScript);
     task.setForwardedCounts(hasCounts ? getCounts(forwarded.getBytes(1)) : SubscriberCounts.EMPTY);
     return task;
   }
 
   private Script getScript(Arguments arguments) {
     return scriptsBySource.computeIfAbsent(
-        arguments.getBytes(1), _ -> ScriptCommands.addScript(server, arguments, 1));
+        arguments.getBytes(1), _ -> ScriptCommands.addScript(context, arguments, 1));
   }
 
   private SubscriberCounts getCounts(byte[] encodedCounts) {

@@ -8,7 +8,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Records;
 import io.headwater.resp.ClientMetrics.Counter;
-import java.time.Instant;
+import io.headwater.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,28 +32,36 @@ final class InfoCommands {
   private static final List<String> ALL_SECTIONS = List.of("all", "default", "everything");
 
   /** Samples the keyspace first, unless it is part of a transaction. */
-  private static final class InfoQuery implements ServerCommands.PreparedQueryHandler {
+  private final class InfoQuery implements ServerCommands.PreparedQueryHandler {
     @Override
     public CompletableFuture<?> prepareQuery(Session session, Arguments arguments) {
-      ServerState server = session.server;
+
       return parseSections(arguments).test("keyspace")
-          ? server.expirySampler.refreshSample(listLedPartitions(server.topology.get()))
+          ? expirySampler.refreshSample(listLedPartitions(node.getTopology()))
           : CompletableFuture.completedFuture(true);
     }
 
     @Override
     public void runCommand(Session session, Arguments arguments, ReplyWriter reply) {
-      getInfo(session, arguments, reply);
+      getInfo(arguments, reply);
     }
   }
 
-  private InfoCommands() {}
+  private final NodeServices node;
+  private final ExpirySampler expirySampler;
+  private final long startNanos;
 
-  static void addCommands(ServerCommands table) {
+  InfoCommands(NodeServices node, Scheduler scheduler) {
+    this.node = node;
+    expirySampler = new ExpirySampler(node.service(), scheduler, node.clock());
+    startNanos = node.clock().getNanoTime();
+  }
+
+  void addCommands(ServerCommands table) {
     table.addQuery("info", -1, new InfoQuery());
-    table.addQuery("config|get", -3, InfoCommands::getConfig);
+    table.addQuery("config|get", -3, (_, arguments, reply) -> getConfig(arguments, reply));
     table.addQuery("role", 1, (_, _, reply) -> writeRole(reply));
-    table.addQuery("time", 1, (_, _, reply) -> writeTime(Instant.now(), reply));
+    table.addQuery("time", 1, (_, _, reply) -> reply.writeTime(node.clock().getWallTime()));
   }
 
   /** Returns whether the section with a lower-case name is requested. */
@@ -66,10 +74,10 @@ final class InfoCommands {
     return name -> all || requested.contains(name);
   }
 
-  private static void getInfo(Session session, Arguments arguments, ReplyWriter reply) {
+  private void getInfo(Arguments arguments, ReplyWriter reply) {
     Predicate<String> requestedSections = parseSections(arguments);
     StringJoiner text = new StringJoiner("\r\n");
-    createSections(session.server)
+    createSections()
         .forEach(
             (name, lines) -> {
               if (requestedSections.test(name.toLowerCase(Locale.ROOT))) {
@@ -84,9 +92,9 @@ final class InfoCommands {
     reply.writeText(text.toString());
   }
 
-  private static Map<String, List<String>> createSections(ServerState server) {
-    Topology topology = server.topology.get();
-    ClientMetrics metrics = server.metrics;
+  private Map<String, List<String>> createSections() {
+    Topology topology = node.getTopology();
+    ClientMetrics metrics = node.metrics();
     Map<String, List<String>> sections = new LinkedHashMap<>();
     sections.put(
         "Server",
@@ -99,13 +107,13 @@ final class InfoCommands {
             "process_id:" + ProcessHandle.current().pid(),
             "tcp_port:" + topology.localNode().clientPort(),
             "uptime_in_seconds:"
-                + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - server.startNanos),
+                + TimeUnit.NANOSECONDS.toSeconds(node.clock().getNanoTime() - startNanos),
             "node_name:" + topology.localNode().name()));
     sections.put(
         "Clients",
         List.of(
             "connected_clients:" + metrics.getConnectionCount(),
-            "maxclients:" + server.limits.maxConnections()));
+            "maxclients:" + node.limits().maxConnections()));
     sections.put(
         "Memory",
         List.of(
@@ -113,7 +121,7 @@ final class InfoCommands {
                 + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()),
             "mem_clients_normal:" + metrics.getMemoryBytes(),
             "maxmemory_policy:noeviction"));
-    sections.put("Persistence", List.of("loading:" + (server.service.isLoading() ? 1 : 0)));
+    sections.put("Persistence", List.of("loading:" + (node.service().isLoading() ? 1 : 0)));
     sections.put(
         "Stats",
         List.of(
@@ -130,13 +138,13 @@ final class InfoCommands {
     replication.add("role:master");
     replication.add("site_name:" + topology.siteName());
     replication.add("site_role:" + (topology.sink() ? "sink" : "source"));
-    replication.add("forward_writes:" + (server.limits.forwardWrites() ? 1 : 0));
-    replication.addAll(server.crossSite.getSourceInfo().formatFields(':'));
+    replication.add("forward_writes:" + (node.limits().forwardWrites() ? 1 : 0));
+    replication.addAll(node.crossSite().getSourceInfo().formatFields(':'));
     sections.put("Replication", replication);
     sections.put("Cluster", List.of("cluster_enabled:1"));
     long keyCount =
-        listLedPartitions(topology).stream().mapToLong(server.service::getKeyCount).sum();
-    ExpirySampler.Sample sample = server.expirySampler.getSample();
+        listLedPartitions(topology).stream().mapToLong(node.service()::getKeyCount).sum();
+    ExpirySampler.Sample sample = expirySampler.getSample();
     sections.put(
         "Keyspace",
         keyCount == 0
@@ -152,7 +160,7 @@ final class InfoCommands {
 
   private static List<Integer> listLedPartitions(Topology topology) {
     return new ClusterLayout(topology)
-        .ranges.stream()
+        .getRanges().stream()
             .filter(range -> range.served() && Routing.isLocal(topology, range.getOwner()))
             .map(ClusterLayout.SlotRange::partition)
             .toList();
@@ -166,7 +174,7 @@ final class InfoCommands {
     reply.writeArrayHeader(0);
   }
 
-  private static void getConfig(Session session, Arguments arguments, ReplyWriter reply) {
+  private void getConfig(Arguments arguments, ReplyWriter reply) {
     Map<String, String> parameters = new TreeMap<>();
     parameters.put("save", "");
     parameters.put("appendonly", "yes");
@@ -174,7 +182,7 @@ final class InfoCommands {
     parameters.put("cluster-enabled", "yes");
     parameters.put("cluster-require-full-coverage", "no");
     parameters.put("databases", "1");
-    parameters.put("maxclients", Integer.toString(session.server.limits.maxConnections()));
+    parameters.put("maxclients", Integer.toString(node.limits().maxConnections()));
     parameters.put("maxmemory", "0");
     parameters.put("maxmemory-policy", "noeviction");
     parameters.put("proto-max-bulk-len", Integer.toString(Records.MAX_PAYLOAD_BYTES));
@@ -192,11 +200,5 @@ final class InfoCommands {
                 patterns.stream().noneMatch(glob -> glob.matchesText(name.getBytes(ISO_8859_1))));
     reply.writeMapHeader(parameters.size());
     parameters.forEach(reply::writeEntry);
-  }
-
-  static void writeTime(Instant now, ReplyWriter reply) {
-    reply.writeArrayHeader(2);
-    reply.writeBulk(Long.toString(now.getEpochSecond()));
-    reply.writeBulk(Integer.toString(now.getNano() / 1000));
   }
 }

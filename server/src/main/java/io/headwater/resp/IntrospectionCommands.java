@@ -9,28 +9,33 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.record.Key;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** {@code COMMAND}, from which clients learn the key positions that they route by. */
 final class IntrospectionCommands {
   private IntrospectionCommands() {}
 
-  static void addCommands(ServerCommands table) {
-    table.addQuery("command", 1, IntrospectionCommands::describeCommands);
-    table.addQuery("command|info", -2, IntrospectionCommands::describeCommands);
-    table.addQuery("command|getkeys", -3, IntrospectionCommands::getKeys);
+  /** {@code commands} returns the complete table, which includes these commands. */
+  static void addCommands(ServerCommands table, Supplier<CommandTable> commands) {
+    ServerCommands.QueryHandler describer =
+        (_, arguments, reply) -> describeCommands(commands.get(), arguments, reply);
+    table.addQuery("command", 1, describer);
+    table.addQuery("command|info", -2, describer);
+    table.addQuery(
+        "command|getkeys", -3, (_, arguments, reply) -> getKeys(commands.get(), arguments, reply));
     table.addQuery(
         "command|count",
         2,
-        (session, _, reply) -> reply.writeInteger(session.server.commands.getCommands().size()));
+        (_, _, reply) -> reply.writeInteger(commands.get().getCommands().size()));
     table.addQuery(
         "command|list",
         -2,
-        (session, arguments, reply) -> {
+        (_, arguments, reply) -> {
           if (arguments.getCount() > 2) {
             throw new CommandException(
                 "ERR COMMAND LIST does not support the option '" + arguments.getExcerpt(2) + "'");
           }
-          writeNames(session.server.commands.getCommands(), reply);
+          writeNames(commands.get().getCommands(), reply);
         });
   }
 
@@ -39,8 +44,8 @@ final class IntrospectionCommands {
     commands.forEach(command -> reply.writeBulk(command.name()));
   }
 
-  private static void describeCommands(Session session, Arguments arguments, ReplyWriter reply) {
-    CommandTable table = session.server.commands;
+  private static void describeCommands(CommandTable table, Arguments arguments, ReplyWriter reply) {
+
     if (arguments.getCount() <= 2) {
       writeCommands(table, table.getCommands(), reply);
       return;
@@ -89,9 +94,9 @@ final class IntrospectionCommands {
     statuses.forEach(reply::writeStatus);
   }
 
-  private static void getKeys(Session session, Arguments arguments, ReplyWriter reply) {
+  private static void getKeys(CommandTable table, Arguments arguments, ReplyWriter reply) {
     Arguments call = new Arguments(arguments.getRemaining(2).toArray(byte[][]::new));
-    Command command = session.server.commands.findCommand(call.getKeyword(0));
+    Command command = table.findCommand(call.getKeyword(0));
     if (command == null) {
       throw new CommandException("ERR Invalid command specified");
     } else if (command.keys().equals(KeyPositions.NONE)) {

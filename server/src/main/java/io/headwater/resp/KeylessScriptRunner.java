@@ -22,7 +22,7 @@ final class KeylessScriptRunner implements AutoCloseable {
    */
   private static final long MAX_INLINE_QUERY_UNITS = 4 << 20;
 
-  final ThreadPoolExecutor executor =
+  private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
           1,
           1,
@@ -37,11 +37,11 @@ final class KeylessScriptRunner implements AutoCloseable {
         connection,
         request,
         () -> {
-          ReplyWriter reply = request.reply;
+          ReplyWriter reply = request.getReply();
           task.evaluateWithoutKeys(reply);
-          request.chargeReplyOrFail(connection.memory);
+          request.chargeReplyOrFail(connection.getMemory());
         },
-        () -> connection.finishRequest(request));
+        () -> connection.getSequencer().finishRequest(request));
   }
 
   /**
@@ -59,6 +59,11 @@ final class KeylessScriptRunner implements AutoCloseable {
     continuation.run();
   }
 
+  /** Returns the executor of the thread, which tests occupy. */
+  Executor getExecutor() {
+    return executor;
+  }
+
   @Override
   public void close() {
     executor.shutdownNow();
@@ -66,23 +71,25 @@ final class KeylessScriptRunner implements AutoCloseable {
 
   private void submitWork(
       Connection connection, Request request, Runnable work, Runnable continuation) {
-    connection.runAlone(request, () -> startWork(connection, request, work, continuation));
+    connection
+        .getSequencer()
+        .runAlone(request, () -> startWork(connection, request, work, continuation));
   }
 
   private void startWork(
       Connection connection, Request request, Runnable work, Runnable continuation) {
-    connection.addSubmittedBatches(1);
+    connection.getSequencer().addSubmittedWork(1);
     // Work that has started is not abandoned, because it may use the session.
     Executor cancellingExecutor =
         job -> {
-          request.timeoutHandler =
+          request.setTimeoutHandler(
               () -> {
                 if (executor.remove(job)) {
-                  request.reply.setError(Routing.READ_TIMEOUT_ERROR);
+                  request.getReply().setError(ClientErrors.READ_TIMEOUT_ERROR);
                   continuation.run();
-                  connection.addSubmittedBatches(-1);
+                  connection.getSequencer().addSubmittedWork(-1);
                 }
-              };
+              });
           executor.execute(job);
         };
     var _ =
@@ -93,19 +100,19 @@ final class KeylessScriptRunner implements AutoCloseable {
                     continuation.run();
                   }
                 },
-                connection.channel.eventLoop())
+                connection.getScheduler())
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure != null) {
-                    connection.channel.pipeline().fireExceptionCaught(failure);
+                    connection.closeAfterFailure(failure);
                   }
-                  connection.addSubmittedBatches(-1);
+                  connection.getSequencer().addSubmittedWork(-1);
                 },
-                connection.channel.eventLoop());
+                connection.getScheduler());
   }
 
   private static boolean tryRunWork(Connection connection, Runnable work) {
-    if (!connection.channel.isOpen()) {
+    if (!connection.isOpen()) {
       return false;
     }
     LargeAllocations.runTask(() -> LargeAllocations.runLargeRequest(work));

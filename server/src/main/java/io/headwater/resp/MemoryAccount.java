@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Only whole blocks of 8 KiB count toward the total. Small requests therefore work even when
  * other clients have exhausted it, and 10,000 connections hold at most 80 MiB beyond it.
  */
-final class MemoryAccount {
+final class MemoryAccount implements RequestParser.Memory {
   private static final long BLOCK_MASK = -(8L << 10);
 
   private final ClientLimits limits;
@@ -41,7 +41,8 @@ final class MemoryAccount {
    * @param essential whether the connection cannot make progress without them; they may then fill
    *     the total limit, unless other connections hold more than five eighths of it
    */
-  synchronized boolean tryCharge(long bytes, boolean essential) {
+  @Override
+  public synchronized boolean tryCharge(long bytes, boolean essential) {
     boolean fits = hasRoom(bytes) || (essential && hasReserve(bytes));
     if (fits) {
       chargeBytes(bytes);
@@ -59,7 +60,8 @@ final class MemoryAccount {
   }
 
   /** Charges {@code bytes} regardless of the limits, or releases them if negative. */
-  synchronized void chargeBytes(long bytes) {
+  @Override
+  public synchronized void chargeBytes(long bytes) {
     if (closed) {
       return;
     }

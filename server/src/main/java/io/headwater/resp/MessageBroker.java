@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +73,19 @@ final class MessageBroker implements AutoCloseable {
     peers.setReceiver(PeerNetwork.Channel.PUBLISH, (_, message) -> receiveMessage(message));
   }
 
-  /** Returns the subscribers by channel or pattern. The caller must not modify the result. */
-  Map<Key, Set<Subscriptions>> getSubscribers(SubscriptionKind kind) {
+  private Map<Key, Set<Subscriptions>> getSubscribers(SubscriptionKind kind) {
     return Objects.requireNonNull(subscribersByKind.get(kind));
+  }
+
+  /**
+   * Returns the channels or patterns that have a subscriber. The caller must not modify the result.
+   */
+  Set<Key> getNames(SubscriptionKind kind) {
+    return getSubscribers(kind).keySet();
+  }
+
+  int countSubscribers(SubscriptionKind kind, Key name) {
+    return getSubscribers(kind).getOrDefault(name, Set.of()).size();
   }
 
   boolean hasSubscribers() {
@@ -94,9 +105,30 @@ final class MessageBroker implements AutoCloseable {
   }
 
   /**
-   * Sends {@code publication} to the site, and returns the number of its receivers at this node.
+   * Sends {@code publication} to the site, and passes the number of its receivers at this node to
+   * {@code onDelivered}, on the scheduler of {@code publisher}.
    */
-  CompletableFuture<Integer> publishMessage(Publication publication) {
+  void publishMessage(Connection publisher, Publication publication, IntConsumer onDelivered) {
+    CompletableFuture<Integer> delivery = sendMessage(publication);
+    if (delivery.isDone()) {
+      onDelivered.accept(delivery.join());
+      return;
+    }
+    Runnable endDelivery = publisher.getSequencer().beginDelivery(publication.countBytes());
+    var _ =
+        delivery.whenCompleteAsync(
+            (receiverCount, failure) -> {
+              if (failure == null) {
+                onDelivered.accept(receiverCount);
+              } else {
+                publisher.closeAfterFailure(failure);
+              }
+              endDelivery.run();
+            },
+            publisher.getScheduler());
+  }
+
+  private CompletableFuture<Integer> sendMessage(Publication publication) {
     Topology topology = topologies.get();
     byte[] message = publication.encodeMessage();
     for (Topology.Node node : topology.nodes()) {

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,11 @@ final class NodeScan {
 
   private static final int KEY_OVERHEAD_BYTES = 24;
 
+  private final Session session;
   private final Connection connection;
+  private final NodeServices node;
+  private final ScanScope scope;
+  private final PartitionScan.Forwarder forwarder;
   private final Request request;
   private final int partitionCount;
   private final Topology topology;
@@ -73,19 +78,33 @@ final class NodeScan {
     }
   }
 
-  private NodeScan(Session session, Request request) {
-    connection = session.connection;
+  private NodeScan(
+      Session session,
+      Request request,
+      NodeServices node,
+      ScanScope scope,
+      PartitionScan.Forwarder forwarder) {
+    this.session = session;
+    this.node = node;
+    this.scope = scope;
+    this.forwarder = forwarder;
+    connection = session.getConnection();
     this.request = request;
-    request.timeoutError = Routing.READ_TIMEOUT_ERROR;
-    topology = session.server.topology.get();
+    request.setTimeoutError(ClientErrors.READ_TIMEOUT_ERROR);
+    topology = node.getTopology();
     partitionCount = topology.partitions().size();
   }
 
-  static void addCommands(ServerCommands table) {
-    addCommand(table, "dbsize", 1, _ -> NodeScan::countKeys);
-    addCommand(table, "randomkey", 1, _ -> scan -> scan.startInScope(scan::chooseRandomKey));
+  static void addCommands(
+      ServerCommands table, NodeServices node, ScanScope scope, PartitionScan.Forwarder forwarder) {
+    BiFunction<Session, Request, NodeScan> factory =
+        (session, request) -> new NodeScan(session, request, node, scope, forwarder);
+    addCommand(table, factory, "dbsize", 1, _ -> NodeScan::countKeys);
+    addCommand(
+        table, factory, "randomkey", 1, _ -> scan -> scan.startInScope(scan::chooseRandomKey));
     addCommand(
         table,
+        factory,
         "scan",
         -2,
         arguments -> {
@@ -94,6 +113,7 @@ final class NodeScan {
         });
     addCommand(
         table,
+        factory,
         "keys",
         2,
         arguments -> {
@@ -106,6 +126,7 @@ final class NodeScan {
   /** {@code parser} checks the arguments and returns the command's first step. */
   private static void addCommand(
       ServerCommands table,
+      BiFunction<Session, Request, NodeScan> factory,
       String name,
       int arity,
       Function<Arguments, Consumer<NodeScan>> parser) {
@@ -116,14 +137,16 @@ final class NodeScan {
         KeyPositions.NONE,
         (session, arguments, request) -> {
           Consumer<NodeScan> firstStep = parser.apply(arguments);
-          session.connection.runAlone(
-              request, () -> firstStep.accept(new NodeScan(session, request)));
+          session
+              .getConnection()
+              .getSequencer()
+              .runAlone(request, () -> firstStep.accept(factory.apply(session, request)));
         });
   }
 
   private void startInScope(Consumer<BitSet> firstStep) {
-    BitSet partitions = connection.server.scanScope.getPartitions(topology);
-    if (partitions.isEmpty() && connection.server.service.isLoading()) {
+    BitSet partitions = scope.getPartitions(topology);
+    if (partitions.isEmpty() && node.service().isLoading()) {
       failRequest(0);
     } else {
       firstStep.accept(partitions);
@@ -136,7 +159,7 @@ final class NodeScan {
   private void listKeys(byte[] pattern, BitSet partitions, long cursor) {
     int partition = partitions.nextSetBit(0);
     if (partition < 0 || !connection.isOpen()) {
-      finishRequest(() -> KeyScan.writeKeys(request.reply, keys));
+      finishRequest(() -> KeyScan.writeKeys(request.getReply(), keys));
       return;
     }
     readPage(
@@ -148,8 +171,8 @@ final class NodeScan {
           if (listedBytes > MAX_LISTED_BYTES) {
             finishWithError(
                 "ERR result of KEYS exceeds the limit of " + MAX_LISTED_BYTES + " bytes; use SCAN");
-          } else if (!request.tryChargeReply(connection.memory, 2 * listedBytes, true)) {
-            finishWithError(Routing.MEMORY_ERROR);
+          } else if (!request.tryChargeReply(connection.getMemory(), 2 * listedBytes, true)) {
+            finishWithError(ClientErrors.MEMORY_ERROR);
           } else {
             partitions.set(partition, page.nextCursor() != 0);
             listKeys(pattern, partitions, page.nextCursor());
@@ -159,7 +182,7 @@ final class NodeScan {
 
   private void chooseRandomKey(BitSet partitions) {
     if (partitions.isEmpty()) {
-      finishRequest(request.reply::writeNull);
+      finishRequest(request.getReply()::writeNull);
       return;
     }
     ThreadLocalRandom random = ThreadLocalRandom.current();
@@ -180,7 +203,7 @@ final class NodeScan {
         page -> {
           if (!page.keys().isEmpty()) {
             byte[] key = page.keys().get(ThreadLocalRandom.current().nextInt(page.keys().size()));
-            finishRequest(() -> request.reply.writeBulk(key));
+            finishRequest(() -> request.getReply().writeBulk(key));
           } else if (page.nextCursor() != 0) {
             // The page held only tombstones, and after a mass delete many more follow.
             findKey(
@@ -198,10 +221,10 @@ final class NodeScan {
   private void countKeys() {
     List<SlotRange> ranges =
         new ClusterLayout(topology)
-            .ranges.stream()
+            .getRanges().stream()
                 .filter(range -> !range.served() || Routing.isLocal(topology, range.getOwner()))
                 .toList();
-    if (ranges.isEmpty() && connection.server.service.isLoading()) {
+    if (ranges.isEmpty() && node.service().isLoading()) {
       failRequest(0);
       return;
     }
@@ -216,7 +239,7 @@ final class NodeScan {
   /** A partition that had no leader counts only at the node that has won its election. */
   private void addCount(SlotRange range, long partitionKeyCount) {
     if (range.served()
-        || Routing.chooseNode(connection.server.topology.get(), range.firstSlot(), false)
+        || Routing.chooseNode(node.getTopology(), range.firstSlot(), false)
             == Routing.Route.LOCAL) {
       keyCount += partitionKeyCount;
     }
@@ -228,15 +251,14 @@ final class NodeScan {
     if (uncountedPartitionCount > 0) {
       return;
     }
-    // GLIDE adds up the replies of the nodes that it is connected to, and silently omits the
-    // others. Such a node can have won an election during the count.
-    if (connection.session.libraryName.startsWith("Glide")
-        && connection.server.scanScope.hasNewOwnerSince(connection.session.startNanos)) {
+    // A node that the client does not know can have won an election during the count.
+    if (session.getSettings().getProfile().omitsUnknownNodes()
+        && scope.hasNewOwnerSince(session.getSettings().getStartNanos())) {
       finishWithError("TRYAGAIN DBSIZE could omit a node that has recently taken over partitions");
       return;
     }
-    request.reply.writeInteger(keyCount);
-    connection.finishRequest(request);
+    request.getReply().writeInteger(keyCount);
+    session.finishRequest(request);
   }
 
   private void startScan(KeyScan scan, BitSet partitions) {
@@ -269,11 +291,11 @@ final class NodeScan {
 
   private void readPage(
       int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
-    if (request.abandoned) {
-      connection.finishRequest(request);
+    if (request.hasTimedOut()) {
+      session.finishRequest(request);
       return;
     }
-    connection.postponeTimeout();
+    connection.getSequencer().postponeTimeout();
     int slot = Slots.getFirstSlot(partition, partitionCount);
     if (Routing.chooseNode(topology, slot, true) != Routing.Route.REDIRECT) {
       readPartition(
@@ -289,9 +311,7 @@ final class NodeScan {
   private void forwardPage(
       int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
     var _ =
-        connection
-            .server
-            .scanForwarder
+        forwarder
             .forwardScan(partition, scan)
             .whenCompleteAsync(
                 (page, failure) -> {
@@ -301,33 +321,33 @@ final class NodeScan {
                     failRequest(partition);
                   }
                 },
-                connection.channel.eventLoop());
+                connection.getScheduler());
   }
 
   private void failRequest(int partition) {
     finishWithError(
-        connection.server.service.isLoading()
-            ? Routing.LOADING_ERROR
+        node.service().isLoading()
+            ? ClientErrors.LOADING_ERROR
             : "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
   }
 
   private void finishWithError(String message) {
-    finishRequest(() -> request.reply.setError(message));
+    finishRequest(() -> request.getReply().setError(message));
   }
 
   private void finishScan(int partition, long partitionCursor) {
-    finishRequest(() -> KeyScan.writeReply(request.reply, keys, partition, partitionCursor));
+    finishRequest(() -> KeyScan.writeReply(request.getReply(), keys, partition, partitionCursor));
   }
 
   private void finishRequest(Runnable replyWriter) {
-    connection.server.slowLog.recordRequest(connection.session, request, System.nanoTime());
+    session.logIfSlow(request);
     try {
       replyWriter.run();
-      request.chargeReplyOrFail(connection.memory);
+      request.chargeReplyOrFail(connection.getMemory());
     } catch (CommandException tooLarge) {
-      request.reply.setError(tooLarge.getMessage());
+      request.getReply().setError(tooLarge.getMessage());
     }
-    connection.finishRequest(request);
+    session.finishRequest(request);
   }
 
   /**
@@ -341,17 +361,18 @@ final class NodeScan {
       Function<Keyspace, T> reader,
       Consumer<T> continuation) {
     PartitionTask<T> task = new PartitionTask<>(reader);
-    Request partitionRequest = new Request(request.reply.isResp3(), System.nanoTime());
+    Request partitionRequest =
+        new Request(request.getReply().isResp3(), node.clock().getNanoTime());
     Runnable completionHandler =
         () -> {
-          if (request.finished) {
+          if (request.hasFinished()) {
             return; // Another partition has failed.
           }
           if (redirectHandler != null
-              && (partitionRequest.reply.hasErrorCode("MOVED")
-                  || partitionRequest.reply.hasErrorCode("ASK"))) {
+              && (partitionRequest.getReply().hasErrorCode("MOVED")
+                  || partitionRequest.getReply().hasErrorCode("ASK"))) {
             redirectHandler.run();
-          } else if (partitionRequest.reply.isError()) {
+          } else if (partitionRequest.getReply().isError()) {
             failRequest(partition);
           } else {
             continuation.accept(Objects.requireNonNull(task.result));
@@ -359,7 +380,9 @@ final class NodeScan {
         };
     // A follower may answer, in case the leadership has moved since the command started.
     var routed = new RoutedTask(partitionRequest, task, true, completionHandler);
-    routed.retriedAtFollower = redirectHandler != null;
-    connection.submitTask(Slots.getFirstSlot(partition, partitionCount), routed);
+    if (redirectHandler != null) {
+      routed.allowRetryAtFollower();
+    }
+    session.getRouter().submitTask(Slots.getFirstSlot(partition, partitionCount), routed);
   }
 }

@@ -10,8 +10,8 @@ import io.headwater.command.Invocation;
 import io.headwater.command.ReplyWriter;
 import io.headwater.record.Key;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
@@ -22,7 +22,9 @@ final class PubSubCommands {
 
   private PubSubCommands() {}
 
-  static void addCommands(ServerCommands table) {
+  /** {@code subscriptions} returns those of a session. */
+  static void addCommands(
+      ServerCommands table, MessageBroker broker, Function<Session, Subscriptions> subscriptions) {
     for (SubscriptionKind kind : SubscriptionKind.values()) {
       KeyPositions keys =
           kind == SubscriptionKind.SHARD_CHANNEL ? KeyPositions.ALL : KeyPositions.NONE;
@@ -31,26 +33,24 @@ final class PubSubCommands {
           -2,
           keys,
           (session, arguments, reply) ->
-              session.subscriptions.addNames(kind, parseNames(kind, arguments), reply));
+              subscriptions.apply(session).addNames(kind, parseNames(kind, arguments), reply));
       table.addOrderedCommand(
           kind.unsubscribeCommand,
           -1,
           keys,
           (session, arguments, reply) ->
-              session.subscriptions.removeNames(kind, parseNames(kind, arguments), reply));
+              subscriptions.apply(session).removeNames(kind, parseNames(kind, arguments), reply));
     }
-    table.addAsyncCommand(
-        "publish", 3, Access.NONE, KeyPositions.NONE, PubSubCommands::publishMessage);
-    table.addAsyncCommand(
-        "spublish", 3, Access.NONE, KeyPositions.FIRST, PubSubCommands::publishMessage);
-    addChannelQueries(table, "pubsub|", SubscriptionKind.CHANNEL);
-    addChannelQueries(table, "pubsub|shard", SubscriptionKind.SHARD_CHANNEL);
+    ServerCommands.AsyncHandler publisher =
+        (session, arguments, request) -> publishMessage(broker, session, arguments, request);
+    table.addAsyncCommand("publish", 3, Access.NONE, KeyPositions.NONE, publisher);
+    table.addAsyncCommand("spublish", 3, Access.NONE, KeyPositions.FIRST, publisher);
+    addChannelQueries(table, broker, "pubsub|", SubscriptionKind.CHANNEL);
+    addChannelQueries(table, broker, "pubsub|shard", SubscriptionKind.SHARD_CHANNEL);
     table.addQuery(
         "pubsub|numpat",
         2,
-        (session, _, reply) ->
-            reply.writeInteger(
-                session.server.broker.getSubscribers(SubscriptionKind.PATTERN).size()));
+        (_, _, reply) -> reply.writeInteger(broker.getNames(SubscriptionKind.PATTERN).size()));
   }
 
   static boolean isPublishCommand(Command command) {
@@ -67,17 +67,15 @@ final class PubSubCommands {
   }
 
   private static void addChannelQueries(
-      ServerCommands table, String prefix, SubscriptionKind kind) {
+      ServerCommands table, MessageBroker broker, String prefix, SubscriptionKind kind) {
     table.addQuery(
         prefix + "channels",
         -2,
-        (session, arguments, reply) ->
-            listChannels(session.server.broker.getSubscribers(kind).keySet(), arguments, reply));
+        (_, arguments, reply) -> listChannels(broker.getNames(kind), arguments, reply));
     table.addQuery(
         prefix + "numsub",
         -2,
-        (session, arguments, reply) ->
-            countSubscribers(session.server.broker.getSubscribers(kind), arguments, reply));
+        (_, arguments, reply) -> countSubscribers(broker, kind, arguments, reply));
   }
 
   private static List<Key> parseNames(SubscriptionKind kind, Arguments arguments) {
@@ -90,15 +88,18 @@ final class PubSubCommands {
     return names;
   }
 
-  private static void publishMessage(Session session, Arguments arguments, Request request) {
+  private static void publishMessage(
+      MessageBroker broker, Session session, Arguments arguments, Request request) {
     Publication publication = Publication.parseRequest(arguments);
-    Connection connection = session.connection;
+    Connection connection = session.getConnection();
     IntConsumer onDelivered =
         receiverCount -> {
-          request.reply.writeInteger(receiverCount);
-          connection.finishRequest(request);
+          request.getReply().writeInteger(receiverCount);
+          session.finishRequest(request);
         };
-    connection.startInOrder(request, () -> connection.publishMessage(publication, onDelivered));
+    connection
+        .getSequencer()
+        .startInOrder(request, () -> broker.publishMessage(connection, publication, onDelivered));
   }
 
   private static void listChannels(Set<Key> channels, Arguments arguments, ReplyWriter reply) {
@@ -111,12 +112,11 @@ final class PubSubCommands {
   }
 
   private static void countSubscribers(
-      Map<Key, Set<Subscriptions>> subscribers, Arguments arguments, ReplyWriter reply) {
+      MessageBroker broker, SubscriptionKind kind, Arguments arguments, ReplyWriter reply) {
     reply.writeArrayHeader(2L * (arguments.getCount() - 2));
     for (byte[] channel : arguments.getRemaining(2)) {
       reply.writeBulk(channel);
-      reply.writeInteger(
-          subscribers.getOrDefault(Publication.parseChannel(channel), Set.of()).size());
+      reply.writeInteger(broker.countSubscribers(kind, Publication.parseChannel(channel)));
     }
   }
 }

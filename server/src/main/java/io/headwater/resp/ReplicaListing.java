@@ -4,7 +4,6 @@ import io.headwater.keyspace.Topology.Node;
 import io.headwater.resp.ClusterLayout.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -12,23 +11,19 @@ import java.util.stream.Stream;
  * and all its slots fail over together; libraries rely on that to different degrees
  * (journal/client-topology.md).
  */
-final class ReplicaListing {
-  /** Libraries that accept one node as both a primary and a replica. */
-  private static final Pattern DUAL_ROLE_LIBRARIES = Pattern.compile("jedis|go-redis|headwater");
+enum ReplicaListing {
+  OWNER_ONLY,
+  ALL_REPLICAS,
+  /** See {@link #encodePartition}. */
+  UNIQUE_PER_PARTITION;
 
-  /** The name of the connection on which ioredis reads the topology starts with this. */
-  private static final String IOREDIS_NAME_PREFIX = "ioredis-cluster(";
-
-  private ReplicaListing() {}
-
-  /** Returns the owner of {@code range}, followed by what {@code session} may take for replicas. */
-  static List<Node> listNodes(Session session, ClusterLayout layout, SlotRange range) {
-    if (DUAL_ROLE_LIBRARIES.matcher(session.libraryName).lookingAt()) {
-      return range.nodes();
-    }
-    return session.name.startsWith(IOREDIS_NAME_PREFIX)
-        ? encodePartition(layout, range)
-        : List.of(range.getOwner());
+  /** Returns the owner of {@code range}, followed by what the client may take for replicas. */
+  List<Node> listNodes(ClusterLayout layout, SlotRange range) {
+    return switch (this) {
+      case OWNER_ONLY -> List.of(range.getOwner());
+      case ALL_REPLICAS -> range.nodes();
+      case UNIQUE_PER_PARTITION -> encodePartition(layout, range);
+    };
   }
 
   /**
@@ -41,7 +36,7 @@ final class ReplicaListing {
     Node other =
         Stream.concat(
                 range.nodes().stream(),
-                layout.topology.nodes().stream().filter(layout::isReachable))
+                layout.getTopology().nodes().stream().filter(layout::isReachable))
             .filter(node -> node.nodeId() != owner.nodeId())
             .findFirst()
             .orElse(null);

@@ -1,17 +1,24 @@
 package io.headwater.resp;
 
 import io.headwater.command.ReplyWriter;
-import io.headwater.resp.ClientMetrics.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a connection's replies to its socket, and accounts for the bytes not yet sent. */
+/** Copies encoded replies to a socket, and counts the bytes not yet sent. */
 final class ReplyOutput implements ReplyWriter.Output {
   /** Large replies are split, so that memory is released and progress is seen as they are sent. */
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  private final Connection connection;
+  /** {@code messages} tells published messages from replies. */
+  interface Listener {
+    void onBytesQueued(long length, boolean messages);
+
+    /** Also called for bytes that a close has discarded. */
+    void onBytesSent(int length, boolean messages);
+  }
+
+  private final Listener listener;
   private final Channel channel;
   private @Nullable ByteBuf chunk;
   private long expectedBytes;
@@ -21,24 +28,26 @@ final class ReplyOutput implements ReplyWriter.Output {
   /** Set by the stall check and cleared by progress. */
   private boolean stalled;
 
-  ReplyOutput(Connection connection, Channel channel) {
-    this.connection = connection;
+  ReplyOutput(Channel channel, Listener listener) {
+    this.listener = listener;
     this.channel = channel;
   }
 
   /** Announces that replies of {@code length} bytes follow, and then {@link #flushReplies}. */
   void startReplies(long length) {
-    writingMessages = false;
-    expectedBytes = length;
-    unsentBytes += length;
-    connection.server.metrics.addCount(Counter.BYTES_SENT, length);
+    startOutput(length, false);
   }
 
   /** Like {@link #startReplies}, for published messages. */
   void startMessages(long length) {
-    startReplies(length);
-    writingMessages = true;
-    connection.server.metrics.unsentMessageBytes.addAndGet(length);
+    startOutput(length, true);
+  }
+
+  private void startOutput(long length, boolean messages) {
+    writingMessages = messages;
+    expectedBytes = length;
+    unsentBytes += length;
+    listener.onBytesQueued(length, messages);
   }
 
   @Override
@@ -78,12 +87,8 @@ final class ReplyOutput implements ReplyWriter.Output {
   }
 
   private void releaseBytes(int length, boolean hasMessages) {
-    if (hasMessages) {
-      connection.server.metrics.unsentMessageBytes.addAndGet(-length);
-    }
     unsentBytes -= length;
     stalled = false;
-    connection.memory.chargeBytes(-length);
-    connection.onOutputSent();
+    listener.onBytesSent(length, hasMessages);
   }
 }

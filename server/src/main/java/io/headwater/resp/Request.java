@@ -4,50 +4,124 @@ import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A request from its parsing until its reply is written. */
+/** A request from its parsing until its reply is written and its effects have ended. */
 final class Request {
   /** Charged in advance, so that most replies need no accounting on a partition's thread. */
   static final int REPLY_ALLOWANCE_BYTES = 4 << 10;
 
-  /** For a blocking command, the start of its current attempt. */
-  long receivedNanos;
+  /**
+   * Only the {@link RequestSequencer} changes the state:
+   *
+   * <pre>
+   * RUNNING --finish--> FINISHED --timeout--> MESSAGES_DEFERRED
+   * RUNNING --timeout-> TIMED_OUT --finish--> FINISHED_LATE
+   * </pre>
+   */
+  enum State {
+    RUNNING,
+    /** The reply is complete. If it has messages, it waits for the effects of earlier requests. */
+    FINISHED,
+    /** The reply no longer waits for those effects, but its messages do. */
+    MESSAGES_DEFERRED,
+    /** The client gets an error. The request must not start, but may be running and take effect. */
+    TIMED_OUT,
+    /** The client gets that error, and only the request's messages remain. */
+    FINISHED_LATE
+  }
 
-  ReplyWriter reply;
-
-  /** Null for a malformed request, and for a step of another request. */
-  @Nullable Arguments arguments;
-
-  /** The size of the arguments, which is charged to the connection. */
-  long argumentBytes;
-
-  /** The size that is charged to the connection for the reply. */
-  long chargedReplyBytes = REPLY_ALLOWANCE_BYTES;
-
-  /** The size of a reply that was dropped for lack of memory; charged before the next run. */
-  long requiredReplyBytes;
+  /** Volatile because a partition's thread reads it before it starts the request. */
+  volatile State state = State.RUNNING;
 
   /** The size that is charged to {@link AdmissionControl} until the request finishes. */
   long admittedBytes;
 
-  boolean finished;
-
-  /** The reply after a timeout, or null if the request does not wait for a partition. */
-  @Nullable String timeoutError;
-
-  /**
-   * Runs on the event loop at a timeout. With a {@link #timeoutError}, it updates the session's
-   * state for that reply. Without one, it may finish the request.
-   */
   @Nullable Runnable timeoutHandler;
+  @Nullable Arguments arguments;
 
-  /**
-   * Whether the reply no longer waits for the request's effects. The request then must not start.
-   */
-  volatile boolean abandoned;
+  private long receivedNanos;
+  private ReplyWriter reply;
+  private long argumentBytes;
+  private long chargedReplyBytes = REPLY_ALLOWANCE_BYTES;
+  private long requiredReplyBytes;
+  private @Nullable String timeoutError;
+  private @Nullable ReplyWriter timeoutReply;
 
   Request(boolean resp3, long receivedNanos) {
     this.reply = new ReplyWriter(resp3);
     this.receivedNanos = receivedNanos;
+  }
+
+  ReplyWriter getReply() {
+    return reply;
+  }
+
+  /** Returns null for a malformed request, and for a step of another request. */
+  @Nullable Arguments getArguments() {
+    return arguments;
+  }
+
+  /** For a blocking command, returns the start of its current attempt. */
+  long getReceivedNanos() {
+    return receivedNanos;
+  }
+
+  /** Returns the size of the arguments, which is charged to the connection. */
+  long getArgumentBytes() {
+    return argumentBytes;
+  }
+
+  /** Takes over {@code bytes} that the caller has charged to the connection. */
+  void addArgumentBytes(long bytes) {
+    argumentBytes += bytes;
+  }
+
+  long getChargedReplyBytes() {
+    return chargedReplyBytes;
+  }
+
+  /** Notes the size of a reply that was dropped for lack of memory. */
+  void setRequiredReplyBytes(long bytes) {
+    requiredReplyBytes = bytes;
+  }
+
+  long getRequiredReplyBytes() {
+    return requiredReplyBytes;
+  }
+
+  /**
+   * Returns whether the client gets the timeout error. The request then must not start.
+   * Thread-safe.
+   */
+  boolean hasTimedOut() {
+    State current = state;
+    return current == State.TIMED_OUT || current == State.FINISHED_LATE;
+  }
+
+  boolean hasFinished() {
+    return state != State.RUNNING && state != State.TIMED_OUT;
+  }
+
+  /** Returns the reply after a timeout, or null if the request does not wait for a partition. */
+  @Nullable String getTimeoutError() {
+    return timeoutError;
+  }
+
+  void setTimeoutError(@Nullable String error) {
+    timeoutError = error;
+  }
+
+  /**
+   * Runs {@code handler} on the event loop at a timeout. With a {@link #getTimeoutError}, it
+   * updates the session's state for that reply. Without one, it may finish the request.
+   */
+  void setTimeoutHandler(@Nullable Runnable handler) {
+    timeoutHandler = handler;
+  }
+
+  /** Begins another attempt, with an empty reply and a new timeout. */
+  void restartRequest(long nowNanos) {
+    dropReply();
+    receivedNanos = nowNanos;
   }
 
   /** Raises the charge for the reply to {@code bytes}; see {@link MemoryAccount#tryCharge}. */
@@ -64,7 +138,7 @@ final class Request {
   /** Charges the reply of a request that changed nothing, or replaces it with an error. */
   void chargeReplyOrFail(MemoryAccount memory) {
     if (!tryChargeReply(memory, reply.getHeapBytes(), true)) {
-      reply.setError(Routing.MEMORY_ERROR);
+      reply.setError(ClientErrors.MEMORY_ERROR);
     }
   }
 
@@ -77,5 +151,32 @@ final class Request {
 
   void dropReply() {
     reply = new ReplyWriter(reply.isResp3());
+  }
+
+  /** Charges the finished reply regardless of the limits. */
+  void chargeReply(MemoryAccount memory) {
+    if (reply.getLength() > chargedReplyBytes) {
+      memory.chargeBytes(reply.getLength() - chargedReplyBytes);
+      chargedReplyBytes = reply.getLength();
+    }
+  }
+
+  long getChargedBytes() {
+    return argumentBytes + chargedReplyBytes;
+  }
+
+  /** Call this only once the request has finished. */
+  boolean hasMessages() {
+    return reply.getPublicationBytes() > 0;
+  }
+
+  /** The error gets its own buffer, because a partition's thread may still write the reply. */
+  void createTimeoutReply() {
+    timeoutReply = new ReplyWriter(/* resp3= */ false);
+    timeoutReply.setError(timeoutError);
+  }
+
+  ReplyWriter getClientReply() {
+    return timeoutReply == null ? reply : timeoutReply;
   }
 }

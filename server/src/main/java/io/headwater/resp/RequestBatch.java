@@ -129,7 +129,7 @@ final class RequestBatch implements Operation, TaskBatch {
   public long getArgumentBytes() {
     long byteCount = 0;
     for (RoutedTask routed : tasks) {
-      byteCount += routed.request.argumentBytes;
+      byteCount += routed.request.getArgumentBytes();
     }
     return byteCount;
   }
@@ -161,7 +161,7 @@ final class RequestBatch implements Operation, TaskBatch {
    */
   boolean isCancelled() {
     RoutedTask first = tasks.getFirst();
-    return first.request.abandoned || (first.cancelledByClose && queue.connection.isEnding());
+    return first.request.hasTimedOut() || (first.cancelledByClose && queue.connection.isEnding());
   }
 
   @Override
@@ -176,23 +176,25 @@ final class RequestBatch implements Operation, TaskBatch {
 
   @Override
   public ReplyWriter getReply(int index) {
-    return tasks.get(index).request.reply;
+    return tasks.get(index).request.getReply();
   }
 
   @Override
   public boolean tryChargeReply(int index) {
     Request request = tasks.get(index).request;
-    if (request.tryChargeReply(queue.connection.memory, request.reply.getHeapBytes(), false)) {
+    if (request.tryChargeReply(
+        queue.connection.getMemory(), request.getReply().getHeapBytes(), false)) {
       return true;
     }
-    request.requiredReplyBytes = request.reply.getHeapBytes();
+    request.setRequiredReplyBytes(request.getReply().getHeapBytes());
     return false;
   }
 
   @Override
   public void onDeferred() {
-    Dispatcher dispatcher = queue.connection.dispatcher;
-    dispatcher.executeTask(() -> dispatcher.recordProgress(this, System.nanoTime()));
+    Dispatcher dispatcher = queue.dispatcher;
+    dispatcher.execute(
+        () -> dispatcher.recordProgress(this, dispatcher.node.clock().getNanoTime()));
   }
 
   @Override
@@ -216,7 +218,7 @@ final class RequestBatch implements Operation, TaskBatch {
     position = writtenPosition;
 
     predecessor = null;
-    queue.connection.dispatcher.addCompletion(this);
+    queue.dispatcher.addCompletion(this);
   }
 
   @Override
@@ -224,6 +226,6 @@ final class RequestBatch implements Operation, TaskBatch {
     intact = false;
     failure = cause;
     predecessor = null;
-    queue.connection.dispatcher.addCompletion(this);
+    queue.dispatcher.addCompletion(this);
   }
 }

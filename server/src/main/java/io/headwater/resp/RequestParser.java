@@ -34,8 +34,17 @@ final class RequestParser {
   private static final long INCOMPLETE = Long.MIN_VALUE;
   private static final byte[][] NO_ARGUMENTS = {};
 
+  /** The account for the arguments of an incomplete request. */
+  interface Memory {
+    /** Charges {@code bytes} if they fit. {@code essential} bytes are needed for any progress. */
+    boolean tryCharge(long bytes, boolean essential);
+
+    /** Charges {@code bytes} regardless of limits, or releases them if negative. */
+    void chargeBytes(long bytes);
+  }
+
   private final ClientLimits limits;
-  private final MemoryAccount memory;
+  private final Memory memory;
   private final BooleanSupplier authenticated;
 
   private int argumentCount;
@@ -52,7 +61,7 @@ final class RequestParser {
   private boolean waitingForMemory;
   private @Nullable Arguments rejectedName;
 
-  RequestParser(ClientLimits limits, MemoryAccount memory, BooleanSupplier authenticated) {
+  RequestParser(ClientLimits limits, Memory memory, BooleanSupplier authenticated) {
     this.limits = limits;
     this.memory = memory;
     this.authenticated = authenticated;

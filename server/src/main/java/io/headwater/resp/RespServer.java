@@ -6,8 +6,8 @@ import io.headwater.forwarding.CrossSiteService;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
+import io.headwater.runtime.Clock;
 import io.headwater.runtime.DescriptorBudget;
-import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
 import io.headwater.transport.NettyListeners;
@@ -31,6 +31,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +49,9 @@ public final class RespServer implements AutoCloseable {
       "-ERR this port requires TLS\r\n".getBytes(StandardCharsets.US_ASCII);
 
   final ServerState state;
-  private final Map<EventExecutor, Dispatcher> dispatchers = new HashMap<>();
+  private final Map<EventExecutor, Function<SocketChannel, SocketConnection>> connectionFactories =
+      new HashMap<>();
+  private final ClientMetrics metrics;
   private final ConnectionDrainer drainer;
   private final int maxConnectionCount;
   final Channel listener;
@@ -74,54 +78,44 @@ public final class RespServer implements AutoCloseable {
       CrossSiteService crossSite,
       PartitionScan.Forwarder scanForwarder,
       PeerNetwork peers,
-      Supplier<Topology> topology) {
-    var scheduler = new EventLoopScheduler(eventLoops.next());
-    var broker =
-        new MessageBroker(
-            peers,
-            topology,
-            scheduler,
-            new FanOutPacer(
-                metrics.unsentMessageBytes::get,
-                metrics.memoryBytes::get,
-                limits.totalMemoryBytes()));
+      Supplier<Topology> topology,
+      Clock clock) {
+    var node = new NodeServices(service, crossSite, topology, limits, metrics, clock);
     return new RespServer(
         address,
         eventLoops,
         new ServerState(
-            service,
-            crossSite,
-            scanForwarder,
-            broker,
-            topology,
-            limits,
-            security,
-            metrics,
-            scheduler,
-            new SystemClock()));
+            node, security, scanForwarder, peers, new EventLoopScheduler(eventLoops.next())));
   }
 
   private RespServer(InetSocketAddress address, EventLoopGroup eventLoops, ServerState state) {
     this.state = state;
-    state.crossSite.acceptForwardedBatches(() -> new ForwardedTaskFactory(state)::createTask);
-    drainer = new ConnectionDrainer(state.metrics);
-    eventLoops.forEach(loop -> dispatchers.put(loop, new Dispatcher(loop, state)));
+    metrics = state.node.metrics();
+    ClientLimits limits = state.node.limits();
+    state
+        .node
+        .crossSite()
+        .acceptForwardedBatches(() -> new ForwardedTaskFactory(state.scripts)::createTask);
+    drainer = new ConnectionDrainer(metrics, state.node.clock());
+    var readAheadBytes = new AtomicLong();
+    eventLoops.forEach(
+        loop -> connectionFactories.put(loop, createConnectionFactory(loop, readAheadBytes)));
     DescriptorBudget descriptors = DescriptorBudget.readProcessLimit();
     int socketCount = descriptors.getClientConnectionCount();
     int refusalCount = Math.min(socketCount / 8, MAX_REFUSAL_COUNT);
-    maxConnectionCount = Math.min(state.limits.maxConnections(), socketCount - refusalCount);
-    if (maxConnectionCount < state.limits.maxConnections()) {
+    maxConnectionCount = Math.min(limits.maxConnections(), socketCount - refusalCount);
+    if (maxConnectionCount < limits.maxConnections()) {
       LOGGER.warn(
           "accepting {} client connections instead of clients.max_connections = {}, because the limit on open files (ulimit -n) is {}",
           maxConnectionCount,
-          state.limits.maxConnections(),
+          limits.maxConnections(),
           descriptors.limit());
     }
     ChannelFuture bound =
         NettyListeners.createBootstrap(
                 new NettyConnectionLimiter(
                     maxConnectionCount + refusalCount,
-                    () -> state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1)))
+                    () -> metrics.addCount(Counter.CONNECTIONS_REJECTED, 1)))
             .group(eventLoops)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -153,7 +147,7 @@ public final class RespServer implements AutoCloseable {
     long intervalMillis = ClientMetrics.SAMPLE_INTERVAL.toMillis();
     samplingTask =
         eventLoops.scheduleAtFixedRate(
-            state.metrics::takeSample, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            metrics::takeSample, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the bound address. */
@@ -178,10 +172,19 @@ public final class RespServer implements AutoCloseable {
     scanScopeTask.cancel(false);
     listener.close().awaitUninterruptibly();
     drainer.closeConnections();
-    state.keylessScriptRunner.close();
-    state.keyExecutor.shutdown();
-    state.broker.close();
-    state.scriptEngine.close();
+    state.close();
+  }
+
+  private Function<SocketChannel, SocketConnection> createConnectionFactory(
+      EventExecutor loop, AtomicLong readAheadBytes) {
+    NodeServices node = state.node;
+    var dispatcher = new Dispatcher(new EventLoopScheduler(loop), node);
+    var context =
+        new ConnectionContext(
+            dispatcher, node.clock(), node.limits(), node.metrics(), readAheadBytes);
+    return channel ->
+        new SocketConnection(
+            channel, context, connection -> new ClientSession(state, dispatcher, connection));
   }
 
   /** Builds the pipeline of a new connection. */
@@ -189,17 +192,16 @@ public final class RespServer implements AutoCloseable {
     if (state.security != null) {
       state.security.securePublicChannel(channel, PLAINTEXT_REPLY);
     }
-    Connection connection =
-        new Connection(
-            channel, Objects.requireNonNull(dispatchers.get(channel.eventLoop())), state);
+    SocketConnection connection =
+        Objects.requireNonNull(connectionFactories.get(channel.eventLoop())).apply(channel);
     channel.pipeline().addLast(connection);
     drainer.addConnection(connection);
-    channel.closeFuture().addListener(_ -> state.metrics.connectionCount.decrementAndGet());
-    if (state.metrics.connectionCount.incrementAndGet() > maxConnectionCount) {
-      state.metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);
+    channel.closeFuture().addListener(_ -> metrics.addConnections(-1));
+    if (metrics.addConnections(1) > maxConnectionCount) {
+      metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);
       connection.closeWithError("ERR max number of clients reached");
     } else {
-      state.metrics.addCount(Counter.CONNECTIONS_ACCEPTED, 1);
+      metrics.addCount(Counter.CONNECTIONS_ACCEPTED, 1);
     }
   }
 }

@@ -15,16 +15,13 @@ final class RoutedTask {
   boolean followerAllowed;
   boolean held;
 
-  /** Whether a failed attempt is repeated at a follower, because no client can be redirected. */
   boolean retriedAtFollower;
 
-  /** Whether the task must not start once its connection is ending. */
   boolean cancelledByClose;
 
-  /** Whether a full disk refused a batch with this task and other writes, so it runs alone. */
-  boolean isolated;
+  /** The failure of a batch whose tasks now run alone, or null. */
+  @Nullable Failure isolationCause;
 
-  /** Runs whenever the task is held until its client has read earlier replies. */
   @Nullable Runnable backpressureHandler;
 
   /** Why the last attempt failed, or null. */
@@ -35,6 +32,21 @@ final class RoutedTask {
     this.task = task;
     this.followerAllowed = followerAllowed && !task.isWrite();
     this.completionHandler = completionHandler;
+  }
+
+  /** Repeats a failed attempt at a follower too. Use it if no client can be redirected. */
+  void allowRetryAtFollower() {
+    retriedAtFollower = true;
+  }
+
+  /**
+   * Keeps the task from starting once its connection is ending.
+   *
+   * @param onBackpressure runs whenever the task is held until its client has read earlier replies
+   */
+  void cancelOnClose(Runnable onBackpressure) {
+    cancelledByClose = true;
+    backpressureHandler = onBackpressure;
   }
 
   /** Returns whether the task is a write, or the poll of a blocking pop. */

@@ -3,30 +3,14 @@ package io.headwater.resp;
 import io.headwater.command.Task;
 import io.headwater.command.TaskCodec;
 import io.headwater.config.ClientLimits;
-import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
 import io.headwater.record.Slots;
 import java.util.Objects;
 
-/** Decides where a task runs, and words the errors for those that do not run here. */
+/** Decides where a task runs. */
 final class Routing {
-  static final String READ_ONLY_ERROR =
-      "READONLY You can't write against a read only replica. This site is a sink.";
-  static final String MEMORY_ERROR =
-      "TRYAGAIN The node's memory for client requests and replies is exhausted";
-  static final String LOADING_ERROR = "LOADING The site lacks its data; see `headwater status`";
-  static final String CLOSING_ERROR =
-      "TRYAGAIN The command did not take effect: the connection is closing";
-  static final String STALL_ERROR =
-      "TRYAGAIN The slot's partition is stalled: its earlier writes have not completed";
-  static final String READ_TIMEOUT_ERROR = "ERR timeout: the node is overloaded or stalled";
-  static final String WRITE_TIMEOUT_ERROR =
-      "ERR unknown outcome: the node is overloaded or stalled, and the write may or may not take effect";
-  static final String ORDER_ERROR =
-      "TRYAGAIN The command did not run, and a later one for the same slot may have";
 
   /** The decision for one task. */
   enum Route {
@@ -82,39 +66,5 @@ final class Routing {
     Node leader =
         Objects.requireNonNull(topology.partitions().get(getPartition(topology, slot)).leader());
     return "MOVED " + slot + " " + leader.clientHost() + ":" + leader.clientPort();
-  }
-
-  static String formatFailure(ServerState server, Failure failure, int slot) {
-    if (failure == Failure.AWAITING_SINKS && server.topology.get().sink()) {
-      return formatFailure(server, Failure.SOURCE_UNAVAILABLE, slot);
-    }
-    return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS ->
-          "CLUSTERDOWN No leader is serving slot " + slot;
-      case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
-      case LOADING ->
-          "LOADING The partition of slot " + slot + " lacks its data; see `headwater status`";
-      case READ_ONLY -> READ_ONLY_ERROR + formatSource(server);
-      case SOURCE_UNAVAILABLE, SOURCE_UNREACHABLE ->
-          "TRYAGAIN The write did not take effect: the source is unavailable."
-              + formatSource(server);
-      case SINK_BEHIND, SINK_FAR_BEHIND ->
-          "TRYAGAIN The write did not take effect: this sink is catching up."
-              + formatSource(server);
-      case UNANSWERED ->
-          "ERR unknown outcome: the source did not answer, and the write may or may not take effect";
-      case UNREPLICATED ->
-          "ERR unknown outcome: the source answered, but its changes did not arrive, and the write may or may not take effect";
-      case DISK_FULL -> "ERR disk full: the write was refused";
-      case TOO_LARGE ->
-          "ERR write exceeds the limit of %d bytes or %d keys"
-              .formatted(KeyValueService.MAX_OPERATION_BYTES, KeyValueService.MAX_OPERATION_KEYS);
-      case UNKNOWN_OUTCOME ->
-          "ERR unknown outcome: the leader changed, and the write may or may not take effect";
-    };
-  }
-
-  private static String formatSource(ServerState server) {
-    return " " + String.join(" ", server.crossSite.getSourceInfo().formatFields('='));
   }
 }

@@ -14,7 +14,7 @@ import io.headwater.script.Script;
 import io.headwater.script.ScriptCall;
 import io.headwater.script.ScriptEngine;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** {@code EVAL}, {@code EVALSHA}, their read-only forms and {@code SCRIPT}. */
 final class ScriptCommands {
@@ -55,17 +55,19 @@ final class ScriptCommands {
 
   private ScriptCommands() {}
 
-  static void addCommands(ServerCommands table) {
-    addEvalCommands(table, "eval", (server, arguments) -> addScript(server, arguments, 1));
-    addEvalCommands(table, "evalsha", ScriptCommands::getCachedScript);
+  static void addCommands(ServerCommands table, ScriptContext context) {
+    addEvalCommands(table, context, "eval", arguments -> addScript(context, arguments, 1));
+    addEvalCommands(table, context, "evalsha", arguments -> getCachedScript(context, arguments));
     table.addTaskCommand(
         "script|load",
         3,
         Access.NONE,
         KeyPositions.NONE,
-        (server, arguments) -> new LoadTask(server.scriptEngine, addScript(server, arguments, 2)));
-    table.addQuery("script|exists", -3, ScriptCommands::checkScripts);
-    table.addSessionCommand("script|flush", -2, ScriptCommands::flushScripts);
+        arguments -> new LoadTask(context.engine(), addScript(context, arguments, 2)));
+    table.addQuery(
+        "script|exists", -3, (_, arguments, reply) -> checkScripts(context, arguments, reply));
+    table.addSessionCommand(
+        "script|flush", -2, (_, arguments, reply) -> flushScripts(context, arguments, reply));
     table.addQuery(
         "script|kill",
         2,
@@ -75,27 +77,30 @@ final class ScriptCommands {
   }
 
   private static void addEvalCommands(
-      ServerCommands table, String name, BiFunction<ServerState, Arguments, Script> resolver) {
+      ServerCommands table,
+      ScriptContext context,
+      String name,
+      Function<Arguments, Script> resolver) {
     for (Access access : List.of(Access.WRITE, Access.READ)) {
       table.addTaskCommand(
           access == Access.WRITE ? name : name + "_ro",
           -3,
           access,
           KEY_POSITIONS,
-          (server, arguments) -> createCall(server, arguments, access, resolver));
+          arguments -> createCall(context, arguments, access, resolver));
     }
   }
 
   static ScriptTask createCall(
-      ServerState server,
+      ScriptContext context,
       Arguments arguments,
       Access access,
-      BiFunction<ServerState, Arguments, Script> resolver) {
+      Function<Arguments, Script> resolver) {
     List<byte[]> values = arguments.getRemaining(KEY_COUNT_INDEX + 1);
     int keyCount = parseKeyCount(arguments, values.size());
-    Script script = resolver.apply(server, arguments);
+    Script script = resolver.apply(arguments);
     return new ScriptTask(
-        server,
+        context,
         new ScriptCall(
             script, values.subList(0, keyCount), values.subList(keyCount, values.size())),
         KEY_POSITIONS.extractKeys(arguments),
@@ -112,32 +117,32 @@ final class ScriptCommands {
     return (int) keyCount;
   }
 
-  static Script addScript(ServerState server, Arguments arguments, int sourceIndex) {
-    return server.scriptCache.addScript(new Script(arguments.getBytes(sourceIndex)));
+  static Script addScript(ScriptContext context, Arguments arguments, int sourceIndex) {
+    return context.cache().addScript(new Script(arguments.getBytes(sourceIndex)));
   }
 
-  private static Script getCachedScript(ServerState server, Arguments arguments) {
-    Script script = server.scriptCache.findScript(arguments.getKeyword(1));
+  private static Script getCachedScript(ScriptContext context, Arguments arguments) {
+    Script script = context.cache().findScript(arguments.getKeyword(1));
     if (script == null) {
       throw new CommandException("NOSCRIPT No matching script.");
     }
     return script;
   }
 
-  private static void checkScripts(Session session, Arguments arguments, ReplyWriter reply) {
+  private static void checkScripts(ScriptContext context, Arguments arguments, ReplyWriter reply) {
     reply.writeArrayHeader(arguments.getCount() - 2L);
     for (int index = 2; index < arguments.getCount(); index++) {
-      reply.writeFlag(session.server.scriptCache.findScript(arguments.getKeyword(index)) != null);
+      reply.writeFlag(context.cache().findScript(arguments.getKeyword(index)) != null);
     }
   }
 
-  private static void flushScripts(Session session, Arguments arguments, ReplyWriter reply) {
+  private static void flushScripts(ScriptContext context, Arguments arguments, ReplyWriter reply) {
     int optionCount = arguments.getCount() - 2;
     if (optionCount > 1
         || (optionCount == 1 && !List.of("sync", "async").contains(arguments.getKeyword(2)))) {
       throw new CommandException("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
     }
-    session.server.scriptCache.removeAllScripts();
+    context.cache().removeAllScripts();
     reply.writeOk();
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One call of a script. Its commands may access any key in the slot of {@code keys}. */
 final class ScriptTask implements Task {
 
-  private final ServerState server;
+  private final ScriptContext context;
   private final ScriptCall call;
   private final List<Key> keys;
   private final int slot;
@@ -44,8 +44,8 @@ final class ScriptTask implements Task {
   /** The calls with which this one is forwarded; null until needed outside a transaction. */
   private @Nullable ScriptGroup group;
 
-  ScriptTask(ServerState server, ScriptCall call, List<Key> keys, boolean write) {
-    this.server = server;
+  ScriptTask(ScriptContext context, ScriptCall call, List<Key> keys, boolean write) {
+    this.context = context;
     this.call = call;
     this.keys = keys;
     this.write = write;
@@ -67,7 +67,7 @@ final class ScriptTask implements Task {
 
   private synchronized ScriptGroup getGroup() {
     if (group == null) {
-      group = new ScriptGroup(server.broker);
+      group = new ScriptGroup(context.broker());
       group.addCall(call);
     }
     return group;
@@ -119,15 +119,17 @@ final class ScriptTask implements Task {
 
   @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
-    startTime = Instant.now();
+    startTime = context.clock().getWallTime();
     var carrier = new ReplyWriter(reply.isResp3());
     uncountedChannels.clear();
     try {
-      server.scriptEngine.runScript(
-          call,
-          (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
-          reply,
-          keyspace.isTimeSliced());
+      context
+          .engine()
+          .runScript(
+              call,
+              (arguments, result) -> runCommand(keyspace, arguments, carrier, result),
+              reply,
+              keyspace.isTimeSliced());
     } finally {
       // A wrong count may also have caused an error.
       if (forwardedCounts != null) {
@@ -160,10 +162,10 @@ final class ScriptTask implements Task {
 
   private @Nullable StagedKeyspace evaluateCommand(
       Keyspace keyspace, Arguments arguments, ReplyWriter carrier, ReplyWriter reply) {
-    Command command = server.commands.resolveCommand(arguments);
+    Command command = context.commands().get().resolveCommand(arguments);
     if (PubSubCommands.isPublishCommand(command)) {
       if (forwardedCounts == null) {
-        server.broker.deferMessage(arguments, carrier, reply);
+        context.broker().deferMessage(arguments, carrier, reply);
       } else {
         Publication publication = Publication.attachMessage(arguments, carrier);
         OptionalInt receiverCount = forwardedCounts.countReceivers(publication, call);
@@ -196,7 +198,7 @@ final class ScriptTask implements Task {
     }
     for (Key key : invocation.getKeys()) {
       // A client that blocks later makes its first attempt after this script.
-      if (invocation.isWrite() && server.keyWaiters.hasWaiter(key)) {
+      if (invocation.isWrite() && context.keyWaiters().hasWaiter(key)) {
         awaitedWrittenKeys.add(key);
       }
     }
@@ -205,7 +207,7 @@ final class ScriptTask implements Task {
 
   private void runServerCommand(String name, Arguments arguments, ReplyWriter reply) {
     switch (name) {
-      case "time" -> InfoCommands.writeTime(startTime, reply);
+      case "time" -> reply.writeTime(startTime);
       case "echo" -> reply.writeBulk(arguments.getBytes(1));
       default ->
           throw new CommandException("ERR Command '" + name + "' is not allowed from script");

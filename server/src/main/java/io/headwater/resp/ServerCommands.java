@@ -5,17 +5,14 @@ import io.headwater.command.Command;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.CommandException;
-import io.headwater.command.CommandTable;
+import io.headwater.command.Invocation;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The rows of the command table that need a connection or the topology. */
 final class ServerCommands {
-  /** The category of the commands that need the role {@code admin}. */
-  static final String ADMIN_CATEGORY = "admin";
 
   /** A command that replies at once. */
   @FunctionalInterface
@@ -43,7 +40,7 @@ final class ServerCommands {
     CompletableFuture<?> prepareQuery(Session session, Arguments arguments);
   }
 
-  /** A command that calls {@link Connection#finishRequest} itself, unless it throws. */
+  /** A command that calls {@link Session#finishRequest} itself, unless it throws. */
   @FunctionalInterface
   interface AsyncHandler extends Command.Handler {
     void startCommand(Session session, Arguments arguments, Request request);
@@ -52,33 +49,23 @@ final class ServerCommands {
   /** A command that runs as a task, like a data command, but needs the server's state. */
   @FunctionalInterface
   interface TaskHandler extends Command.Handler {
-    Task createTask(ServerState server, Arguments arguments);
+    Task createTask(Arguments arguments);
   }
 
   private final String category;
   private final List<Command> commands;
 
-  private ServerCommands(String category, List<Command> commands) {
+  /** Appends the commands of one ACL {@code category} to {@code commands}. */
+  ServerCommands(String category, List<Command> commands) {
     this.category = category;
     this.commands = commands;
   }
 
-  static CommandTable createTable() {
-    List<Command> commands = new ArrayList<>();
-    ConnectionCommands.addCommands(new ServerCommands("connection", commands));
-    IntrospectionCommands.addCommands(new ServerCommands("connection", commands));
-    InfoCommands.addCommands(new ServerCommands("slow", commands));
-    ClusterCommands.addCommands(new ServerCommands("slow", commands));
-    TransactionState.addCommands(new ServerCommands("transaction", commands));
-    WaitCommand.addCommands(new ServerCommands("connection", commands));
-    NodeScan.addCommands(new ServerCommands("keyspace", commands));
-    ScriptCommands.addCommands(new ServerCommands("scripting", commands));
-    PubSubCommands.addCommands(new ServerCommands("pubsub", commands));
-    SlowLog.addCommands(
-        new ServerCommands("slow", commands), new ServerCommands(ADMIN_CATEGORY, commands));
-    SiteFlush.addCommands(new ServerCommands(ADMIN_CATEGORY, commands));
-    ClientKillCommand.addCommands(new ServerCommands(ADMIN_CATEGORY, commands));
-    return new CommandTable(commands);
+  /** Returns the task of a data command or a script. */
+  static Task createTask(Command command, Arguments arguments) {
+    return command.handler() instanceof TaskHandler handler
+        ? handler.createTask(arguments)
+        : new Invocation(command, arguments);
   }
 
   void addQuery(String name, int arity, QueryHandler handler) {
@@ -97,8 +84,11 @@ final class ServerCommands {
         Access.NONE,
         keys,
         (session, arguments, request) ->
-            session.connection.runInOrder(
-                request, () -> handler.runCommand(session, arguments, request.reply)));
+            session
+                .getConnection()
+                .getSequencer()
+                .runInOrder(
+                    request, () -> handler.runCommand(session, arguments, request.getReply())));
   }
 
   void addTaskCommand(

@@ -1,93 +1,93 @@
 package io.headwater.resp;
 
-import io.headwater.command.Arguments;
 import io.headwater.command.Command;
 import io.headwater.command.CommandTable;
-import io.headwater.command.Invocation;
 import io.headwater.command.PartitionScan;
-import io.headwater.command.Task;
-import io.headwater.config.ClientLimits;
-import io.headwater.forwarding.CrossSiteService;
-import io.headwater.keyspace.KeyValueService;
-import io.headwater.keyspace.Topology;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.script.ScriptCache;
 import io.headwater.script.ScriptEngine;
 import io.headwater.security.NodeSecurity;
+import io.headwater.transport.PeerNetwork;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What all connections of a server share. Thread-safe. */
-final class ServerState {
-  final KeyValueService service;
-  final CrossSiteService crossSite;
-  final Supplier<Topology> topology;
-  final PartitionScan.Forwarder scanForwarder;
+/** Assembles what all connections of a server share, and the command table. Thread-safe. */
+final class ServerState implements AutoCloseable {
+  final NodeServices node;
+  final @Nullable NodeSecurity security;
   final ScanScope scanScope;
   final MessageBroker broker;
+  final SlowLog slowLog;
+  final ScriptContext scripts;
+  final CommandTable commands;
   final KeyWaiters keyWaiters = new KeyWaiters();
-  final SiteWaits siteWaits;
-  final ExpirySampler expirySampler;
-  final SlowLog slowLog = new SlowLog();
-  final ClientLimits limits;
-  final @Nullable NodeSecurity security;
-  final ClientMetrics metrics;
-  final CommandTable commands = ServerCommands.createTable();
-  final ScriptCache scriptCache = new ScriptCache();
-  final ScriptEngine scriptEngine = new ScriptEngine();
   final KeylessScriptRunner keylessScriptRunner = new KeylessScriptRunner();
-
-  /** Hashes the keys of large requests. Each connection has at most one in the queue. */
-  final ThreadPoolExecutor keyExecutor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("request-keys").daemon().factory());
-
-  final AtomicLong readAheadBytes = new AtomicLong();
+  final KeyPreparer keyPreparer = new KeyPreparer();
   final AtomicLong lastSessionId = new AtomicLong();
   final Set<Session> sessions = ConcurrentHashMap.newKeySet();
-  final long startNanos = System.nanoTime();
 
+  /** {@code scheduler} runs the work that belongs to no connection. */
   ServerState(
-      KeyValueService service,
-      CrossSiteService crossSite,
-      PartitionScan.Forwarder scanForwarder,
-      MessageBroker broker,
-      Supplier<Topology> topology,
-      ClientLimits limits,
+      NodeServices node,
       @Nullable NodeSecurity security,
-      ClientMetrics metrics,
-      Scheduler scheduler,
-      Clock clock) {
-    siteWaits =
-        new SiteWaits(crossSite, () -> topology.get().partitions().size(), scheduler, clock);
-    expirySampler = new ExpirySampler(service, scheduler, clock);
-    this.service = service;
-    this.crossSite = crossSite;
-    this.topology = topology;
-    this.scanForwarder = scanForwarder;
-    this.scanScope = new ScanScope(topology, scanForwarder, System::nanoTime);
-    this.broker = broker;
-    this.limits = limits;
+      PartitionScan.Forwarder scanForwarder,
+      PeerNetwork peers,
+      Scheduler scheduler) {
+    this.node = node;
     this.security = security;
-    this.metrics = metrics;
+    Clock clock = node.clock();
+    ClientMetrics metrics = node.metrics();
+    scanScope = new ScanScope(node.topologies(), scanForwarder, clock::getNanoTime);
+    broker =
+        new MessageBroker(
+            peers,
+            node.topologies(),
+            scheduler,
+            new FanOutPacer(
+                metrics::getUnsentMessageBytes,
+                metrics::getMemoryBytes,
+                node.limits().totalMemoryBytes(),
+                clock));
+    slowLog = new SlowLog(clock);
+    scripts =
+        new ScriptContext(
+            new ScriptEngine(), new ScriptCache(), broker, keyWaiters, this::getCommands, clock);
+
+    List<Command> rows = new ArrayList<>();
+    var connectionRows = new ServerCommands("connection", rows);
+    var slowRows = new ServerCommands("slow", rows);
+    var adminRows = new ServerCommands(Authentication.ADMIN_CATEGORY, rows);
+    ConnectionCommands.addCommands(connectionRows, node.service());
+    ClientListCommands.addCommands(connectionRows, adminRows, sessions);
+    IntrospectionCommands.addCommands(connectionRows, this::getCommands);
+    WaitCommand.addCommands(connectionRows, node, scheduler);
+    new InfoCommands(node, scheduler).addCommands(slowRows);
+    new ClusterCommands(node, /* tls= */ security != null).addCommands(slowRows);
+    slowLog.addCommands(slowRows, adminRows);
+    TransactionState.addCommands(
+        new ServerCommands("transaction", rows), ClientSession::getTransaction);
+    NodeScan.addCommands(new ServerCommands("keyspace", rows), node, scanScope, scanForwarder);
+    SiteFlush.addCommands(adminRows, node, scanForwarder);
+    ScriptCommands.addCommands(new ServerCommands("scripting", rows), scripts);
+    PubSubCommands.addCommands(
+        new ServerCommands("pubsub", rows), broker, ClientSession::getSubscriptions);
+    commands = new CommandTable(rows);
   }
 
-  /** Returns the task of a data command or a script. */
-  Task createTask(Command command, Arguments arguments) {
-    return command.handler() instanceof ServerCommands.TaskHandler handler
-        ? handler.createTask(this, arguments)
-        : new Invocation(command, arguments);
+  @Override
+  public void close() {
+    keylessScriptRunner.close();
+    keyPreparer.close();
+    broker.close();
+    scripts.engine().close();
+  }
+
+  private CommandTable getCommands() {
+    return commands;
   }
 }

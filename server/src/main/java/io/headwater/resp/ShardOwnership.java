@@ -4,19 +4,20 @@ import io.headwater.command.CommandException;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
+import java.time.Duration;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confines a sharded subscriber of ioredis to the channels whose slots this node leads. ioredis
- * subscribes again at a slot's new leader and relies on the former one to end its subscription.
- * Other clients keep theirs, because most of them would not subscribe again.
+ * Confines a client that {@link ClientProfile#followsShardLeaders} to the channels whose slots this
+ * node leads.
  */
 final class ShardOwnership {
-  private static final String IOREDIS_SUBSCRIBER_PREFIX = "ioredis-cluster(ssubscriber)";
-  private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
-  private final Session session;
+  private final Connection connection;
+  private final ClientSettings settings;
+  private final NodeServices node;
 
   /** The live set of the connection's shard channels. */
   private final Collection<Key> channels;
@@ -24,14 +25,17 @@ final class ShardOwnership {
   private boolean checkScheduled;
   private @Nullable Topology checkedTopology;
 
-  ShardOwnership(Session session, Collection<Key> channels) {
-    this.session = session;
+  ShardOwnership(
+      Connection connection, ClientSettings settings, NodeServices node, Collection<Key> channels) {
+    this.connection = connection;
+    this.settings = settings;
+    this.node = node;
     this.channels = channels;
   }
 
   /** Fails with {@code MOVED} unless the connection may subscribe to {@code channel} here. */
   void admitChannel(Key channel) {
-    Topology topology = session.server.topology.get();
+    Topology topology = node.getTopology();
     if (hasMoved(topology, channel)) {
       throw new CommandException(
           Routing.formatRedirect(topology, Slots.computeSlot(channel.getBytes())));
@@ -50,13 +54,13 @@ final class ShardOwnership {
   }
 
   private boolean isConfined() {
-    return session.name.startsWith(IOREDIS_SUBSCRIBER_PREFIX);
+    return settings.getProfile().followsShardLeaders();
   }
 
   private void scheduleCheck() {
     if (!checkScheduled) {
       checkScheduled = true;
-      session.connection.dispatcher.scheduleTask(this::checkChannels, CHECK_INTERVAL_MILLIS);
+      connection.getScheduler().schedule(CHECK_INTERVAL, this::checkChannels);
     }
   }
 
@@ -66,11 +70,11 @@ final class ShardOwnership {
    */
   private void checkChannels() {
     checkScheduled = false;
-    Topology topology = session.server.topology.get();
+    Topology topology = node.getTopology();
     if (!topology.equals(checkedTopology)
         && channels.stream().anyMatch(channel -> hasMoved(topology, channel))) {
-      session.connection.closeAfterReplies();
-      session.connection.dispatcher.markChanged(session.connection);
+      connection.closeAfterReplies();
+
     } else if (!channels.isEmpty()) {
       checkedTopology = topology;
       scheduleCheck();

@@ -3,9 +3,9 @@ package io.headwater.resp;
 import io.headwater.command.Command.Access;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.PartitionScan;
-import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SiteFlush {
   private static final int PAGE_KEY_COUNT = 512;
   private static final int MAX_CONCURRENT_PARTITIONS = 16;
-  private static final int RETRY_DELAY_MILLIS = 50;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  private final Connection connection;
+  private final Session session;
+  private final NodeServices node;
+  private final PartitionScan.Forwarder forwarder;
   private final Request request;
   private int partitionCount;
   private int nextPartition;
@@ -28,12 +30,16 @@ final class SiteFlush {
   /** The error reply, once a partition has failed. No further page starts then. */
   private @Nullable String error;
 
-  private SiteFlush(Connection connection, Request request) {
-    this.connection = connection;
+  private SiteFlush(
+      Session session, Request request, NodeServices node, PartitionScan.Forwarder forwarder) {
+    this.session = session;
+    this.node = node;
+    this.forwarder = forwarder;
     this.request = request;
   }
 
-  static void addCommands(ServerCommands table) {
+  static void addCommands(
+      ServerCommands table, NodeServices node, PartitionScan.Forwarder forwarder) {
     for (String name : List.of("flushall", "flushdb")) {
       table.addAsyncCommand(
           name,
@@ -43,17 +49,19 @@ final class SiteFlush {
           (session, arguments, request) -> {
             boolean hasMode = arguments.getCount() > 1 && arguments.getKeyword(1).matches("a?sync");
             arguments.requireAtMost(hasMode ? 2 : 1);
-            session.connection.runAfterEffects(
-                request, new SiteFlush(session.connection, request)::startFlush);
+            session
+                .getConnection()
+                .getSequencer()
+                .runAfterEffects(
+                    request, new SiteFlush(session, request, node, forwarder)::startFlush);
           });
     }
   }
 
   private void startFlush() {
-    Topology topology = connection.server.topology.get();
+    Topology topology = node.getTopology();
     if (topology.sink()) {
-      request.reply.setError(Routing.formatFailure(connection.server, Failure.READ_ONLY, 0));
-      connection.finishRequest(request);
+      session.failRequest(request, node.formatFailure(Failure.READ_ONLY, 0));
       return;
     }
     partitionCount = topology.partitions().size();
@@ -63,25 +71,25 @@ final class SiteFlush {
   }
 
   private void deletePage(int partition, long cursor) {
-    deletePage(partition, cursor, System.nanoTime());
+    deletePage(partition, cursor, node.clock().getNanoTime());
   }
 
   private void deletePage(int partition, long cursor, long firstAttemptNanos) {
     var scan = new PartitionScan(cursor, PAGE_KEY_COUNT, null, null, /* deletesKeys= */ true);
     var _ =
-        connection
-            .server
-            .scanForwarder
+        forwarder
             .forwardScan(partition, scan)
             .whenCompleteAsync(
                 (page, failure) -> {
-                  ClientLimits limits = connection.server.limits;
                   if (failure == null
                       && page.deferred()
-                      && System.nanoTime() - firstAttemptNanos
-                          < limits.holdTimeout().plus(limits.stallTimeout()).toNanos()) {
-                    connection.dispatcher.scheduleTask(
-                        () -> deletePage(partition, cursor, firstAttemptNanos), RETRY_DELAY_MILLIS);
+                      && node.clock().getNanoTime() - firstAttemptNanos
+                          < RetryPolicy.RETRY_LONGER.getTimeout(node.limits()).toNanos()) {
+                    session
+                        .getConnection()
+                        .getScheduler()
+                        .schedule(
+                            RETRY_DELAY, () -> deletePage(partition, cursor, firstAttemptNanos));
                     return;
                   }
                   if (failure != null || page.deferred()) {
@@ -90,7 +98,10 @@ final class SiteFlush {
                             + partition
                             + " accepts no writes; repeat the command";
                   } else if (page.position() != null) {
-                    connection.writtenPositions.recordWrite(partition, page.position());
+                    session
+                        .getRouter()
+                        .getWrittenPositions()
+                        .recordWrite(partition, page.position());
                   }
                   if (error == null && page.nextCursor() != 0) {
                     deletePage(partition, page.nextCursor());
@@ -98,7 +109,7 @@ final class SiteFlush {
                     finishPartition();
                   }
                 },
-                connection.channel.eventLoop());
+                session.getConnection().getScheduler());
   }
 
   private void finishPartition() {
@@ -107,11 +118,11 @@ final class SiteFlush {
       deletePage(nextPartition++, 0);
     } else if (finishedCount == nextPartition) {
       if (error == null) {
-        request.reply.writeOk();
+        request.getReply().writeOk();
       } else {
-        request.reply.setError(error);
+        request.getReply().setError(error);
       }
-      connection.finishRequest(request);
+      session.finishRequest(request);
     }
   }
 }

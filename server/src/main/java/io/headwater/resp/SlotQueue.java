@@ -2,7 +2,6 @@ package io.headwater.resp;
 
 import io.headwater.command.TaskBatch;
 import io.headwater.command.TaskCodec;
-import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
 import io.headwater.resp.ClientMetrics.Counter;
@@ -33,6 +32,7 @@ final class SlotQueue {
   private static final long MAX_MULTI_KEY_BYTES = TaskBatch.MAX_WRITE_BYTES / 2;
 
   final Connection connection;
+  final Dispatcher dispatcher;
   final int slot;
 
   /** Whether the queue is in the dispatcher's list for this turn, or in that for its timer. */
@@ -40,30 +40,35 @@ final class SlotQueue {
 
   boolean held;
 
+  private final TaskRouter router;
+  private final NodeServices node;
   private final ArrayDeque<RoutedTask> waitingTasks = new ArrayDeque<>(1);
   private @Nullable List<RoutedTask> retryTasks;
   private @Nullable RequestBatch firstBatch;
   private @Nullable RequestBatch lastBatch;
 
-  SlotQueue(Connection connection, int slot) {
-    this.connection = connection;
+  SlotQueue(TaskRouter router, int slot) {
+    this.router = router;
+    connection = router.connection;
+    dispatcher = router.dispatcher;
+    node = dispatcher.node;
     this.slot = slot;
   }
 
   void addTask(RoutedTask routed) {
     waitingTasks.add(routed);
-    connection.dispatcher.markReady(this);
+    dispatcher.markReady(this);
   }
 
   /** Submits or answers as many waiting tasks as the order allows. */
   void dispatchTasks(Topology topology) {
     boolean blocked = held || retryTasks != null || !connection.isOpen();
     while (!blocked && !waitingTasks.isEmpty() && (lastBatch == null || lastBatch.ordered)) {
-      if (lastBatch != null && lastBatch.tasks.getFirst().isolated) {
+      if (lastBatch != null && lastBatch.tasks.getFirst().isolationCause != null) {
         break;
       }
       if (waitingTasks.getFirst().cancelledByClose && connection.isEnding()) {
-        failTask(waitingTasks.removeFirst(), Routing.CLOSING_ERROR);
+        failTask(waitingTasks.removeFirst(), ClientErrors.CLOSING_ERROR);
         continue;
       }
       if (topology.sink()
@@ -89,7 +94,7 @@ final class SlotQueue {
       RequestBatch batch = firstBatch;
       firstBatch = batch.successor;
       finishBatch(batch);
-      connection.addSubmittedBatches(-1);
+      connection.getSequencer().addSubmittedWork(-1);
     }
     if (firstBatch == null) {
       lastBatch = null;
@@ -101,7 +106,7 @@ final class SlotQueue {
         }
       }
       if (!removeIfEmpty()) {
-        connection.dispatcher.markReady(this);
+        dispatcher.markReady(this);
       }
     }
   }
@@ -109,7 +114,7 @@ final class SlotQueue {
   private boolean removeIfEmpty() {
     boolean empty = waitingTasks.isEmpty() && firstBatch == null;
     if (empty) {
-      connection.removeQueue(this);
+      router.removeQueue(this);
     }
     return empty;
   }
@@ -130,29 +135,23 @@ final class SlotQueue {
         }
         case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
         case READ_ONLY -> error = formatFailure(Failure.READ_ONLY);
-        case NO_LEADER -> {
-          if (routed.failure == Failure.AWAITING_SINKS) {
-            // Only a leader awaits the sinks, so hasTimedOut must no longer extend the timeout.
-            routed.failure = Failure.UNAVAILABLE;
-          }
-          error =
-              holdUntilTimeout(
-                  routed,
-                  formatFailure(
-                      connection.server.service.isLoading()
-                          ? Failure.LOADING
-                          : Failure.UNAVAILABLE));
-        }
+        case NO_LEADER ->
+            error =
+                holdUntilTimeout(
+                    routed,
+                    node.limits().holdTimeout(),
+                    formatFailure(
+                        node.service().isLoading() ? Failure.LOADING : Failure.UNAVAILABLE));
         case REDIRECT -> {
           error = Routing.formatRedirect(topology, slot);
-          connection.server.metrics.addCount(Counter.REDIRECTS, 1);
+          node.metrics().addCount(Counter.REDIRECTS, 1);
         }
       }
       if (error != null) {
         failTask(waitingTasks.removeFirst(), error);
       } else if (!held) {
         tasks.add(waitingTasks.removeFirst());
-        if (routed.isolated) {
+        if (routed.isolationCause != null) {
           break;
         }
       }
@@ -163,19 +162,18 @@ final class SlotQueue {
   private static long estimateMultiKeyBytes(RoutedTask routed) {
     int keyCount = routed.task.getKeys().size();
     return keyCount > 1
-        ? routed.request.argumentBytes + keyCount * TaskBatch.KEY_OVERHEAD_BYTES
+        ? routed.request.getArgumentBytes() + keyCount * TaskBatch.KEY_OVERHEAD_BYTES
         : 0;
   }
 
   private Routing.Route chooseRoute(Topology topology, RoutedTask routed) {
     routed.followerAllowed |=
-        !routed.belongsToWrite() && connection.session.transaction.allowsFollowerReads(topology);
-    return Routing.chooseRoute(
-        connection.server.limits, topology, slot, routed.task, routed.followerAllowed);
+        !routed.belongsToWrite() && router.listener.allowsFollowerReads(topology);
+    return Routing.chooseRoute(node.limits(), topology, slot, routed.task, routed.followerAllowed);
   }
 
   private String formatFailure(Failure failure) {
-    return Routing.formatFailure(connection.server, failure, slot);
+    return node.formatFailure(failure, slot);
   }
 
   /** Forwards, holds or fails the first task, which is a write. */
@@ -185,7 +183,7 @@ final class SlotQueue {
       failTask(waitingTasks.removeFirst(), error);
     } else if (!held) {
       RequestBatch batch = appendBatch(takeForwardedTasks(), partition, false);
-      connection.server.crossSite.forwardBatch(partition, new ForwardedRequestBatch(batch));
+      node.crossSite().forwardBatch(partition, new ForwardedRequestBatch(batch));
     }
   }
 
@@ -195,15 +193,15 @@ final class SlotQueue {
    */
   private List<RoutedTask> takeForwardedTasks() {
     List<RoutedTask> tasks = new ArrayList<>(List.of(waitingTasks.removeFirst()));
-    long argumentBytes = tasks.getFirst().request.argumentBytes;
+    long argumentBytes = tasks.getFirst().request.getArgumentBytes();
     long multiKeyBytes = estimateMultiKeyBytes(tasks.getFirst());
     while (!waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
       RoutedTask next = waitingTasks.getFirst();
-      argumentBytes += next.request.argumentBytes;
+      argumentBytes += next.request.getArgumentBytes();
       multiKeyBytes += estimateMultiKeyBytes(next);
       if (argumentBytes > ForwardedRequestBatch.MAX_ARGUMENT_BYTES
           || multiKeyBytes > TaskBatch.MAX_WRITE_BYTES
-          || tasks.getFirst().isolated
+          || tasks.getFirst().isolationCause != null
           || !TaskCodec.isEncodable(next.task)) {
         break;
       }
@@ -217,25 +215,31 @@ final class SlotQueue {
 
   /** Returns the error for a task, or null after admitting or holding it. */
   private @Nullable String admitTask(RoutedTask routed, int partition) {
-    if (routed.request.abandoned) {
-      return routed.request.timeoutError;
+    if (routed.request.hasTimedOut()) {
+      return routed.request.getTimeoutError();
     }
-    if (routed.failure != null && hasTimedOut(routed)) {
-      return formatFailure(routed.failure);
+    Duration timeout = node.limits().holdTimeout();
+    if (routed.failure != null) {
+      RetryPolicy policy = RetryPolicy.selectPolicy(routed.failure, node.limits());
+      timeout = policy.getTimeout(node.limits());
+      if (hasWaitedFor(routed, timeout)) {
+        return formatFailure(policy.getTimeoutFailure(routed.failure));
+      }
     }
-    if (routed.isolated && routed.task.isWrite() && hasTimedOut(routed)) {
-      return formatFailure(Failure.DISK_FULL);
+    if (routed.isolationCause != null && routed.task.isWrite() && hasWaitedFor(routed, timeout)) {
+      return formatFailure(routed.isolationCause);
     }
-    if (routed.task.isWrite() && connection.dispatcher.isStalled(partition)) {
-      return holdUntilTimeout(routed, Routing.STALL_ERROR);
+    if (routed.task.isWrite() && dispatcher.isStalled(partition)) {
+      return holdUntilTimeout(routed, timeout, ClientErrors.STALL_ERROR);
     }
     Request request = routed.request;
     boolean essential = connection.isAwaitingReply(request);
-    if (request.tryChargeReply(connection.memory, request.requiredReplyBytes, essential)) {
+    if (request.tryChargeReply(
+        connection.getMemory(), request.getRequiredReplyBytes(), essential)) {
       return null;
     }
     if (essential) {
-      return holdUntilTimeout(routed, Routing.MEMORY_ERROR);
+      return holdUntilTimeout(routed, timeout, ClientErrors.MEMORY_ERROR);
     }
     if (routed.backpressureHandler != null) {
       routed.backpressureHandler.run();
@@ -244,29 +248,24 @@ final class SlotQueue {
     return null;
   }
 
-  private @Nullable String holdUntilTimeout(RoutedTask routed, String error) {
-    if (hasTimedOut(routed)) {
+  private @Nullable String holdUntilTimeout(RoutedTask routed, Duration timeout, String error) {
+    if (hasWaitedFor(routed, timeout)) {
       return error;
     }
     holdTask(routed);
     return null;
   }
 
-  private boolean hasTimedOut(RoutedTask routed) {
-    ClientLimits limits = connection.server.limits;
-    // That wait has its own timeout, and an unreachable sink must fail no write.
-    Duration extension =
-        routed.failure == Failure.AWAITING_SINKS ? limits.stallTimeout() : Duration.ZERO;
-    return System.nanoTime() - routed.request.receivedNanos
-        > limits.holdTimeout().toNanos() + extension.toNanos();
+  private boolean hasWaitedFor(RoutedTask routed, Duration duration) {
+    return node.clock().getNanoTime() - routed.request.getReceivedNanos() > duration.toNanos();
   }
 
   private void holdTask(RoutedTask routed) {
     if (!routed.held) {
       routed.held = true;
-      connection.server.metrics.addCount(Counter.HELD_COMMANDS, 1);
+      node.metrics().addCount(Counter.HELD_COMMANDS, 1);
     }
-    connection.dispatcher.holdQueue(this);
+    dispatcher.holdQueue(this);
   }
 
   private void submitBatch(List<RoutedTask> tasks, int partition) {
@@ -276,7 +275,7 @@ final class SlotQueue {
       ordered |= tasks.get(index).task.isWrite();
       followerAllowed &= tasks.get(index).followerAllowed;
     }
-    connection.dispatcher.addBatch(appendBatch(tasks, partition, ordered), followerAllowed);
+    dispatcher.addBatch(appendBatch(tasks, partition, ordered), followerAllowed);
   }
 
   private RequestBatch appendBatch(List<RoutedTask> tasks, int partition, boolean ordered) {
@@ -287,7 +286,7 @@ final class SlotQueue {
       lastBatch.successor = batch;
     }
     lastBatch = batch;
-    connection.addSubmittedBatches(1);
+    connection.getSequencer().addSubmittedWork(1);
     return batch;
   }
 
@@ -295,73 +294,62 @@ final class SlotQueue {
     Failure failure = batch.failure;
     boolean unknown = failure != null && failure.isOutcomeUnknown();
     if (batch.position != null) {
-      connection.writtenPositions.recordWrite(batch.partition, batch.position);
+      router.getWrittenPositions().recordWrite(batch.partition, batch.position);
     }
     if (retryTasks != null && (failure == null ? batch.executedCount > 0 : unknown)) {
-      retryTasks.forEach(routed -> failTask(routed, Routing.ORDER_ERROR));
+      retryTasks.forEach(routed -> failTask(routed, ClientErrors.ORDER_ERROR));
       retryTasks = null;
     }
-    if (failure == Failure.DISK_FULL
-        && batch.tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1) {
-      for (RoutedTask routed : batch.tasks) {
-        routed.isolated = true;
+    if (failure == null) {
+      finishSuccessfulBatch(batch);
+    } else {
+      finishFailedBatch(batch.tasks, failure);
+    }
+  }
+
+  private void finishSuccessfulBatch(RequestBatch batch) {
+    for (int index = 0; index < batch.tasks.size(); index++) {
+      RoutedTask routed = batch.tasks.get(index);
+      if (index < batch.executedCount) {
+        dispatcher.recordExecution(router.listener, routed);
+        routed.completionHandler.run();
+      } else {
+        scheduleRetry(routed, null);
+      }
+    }
+  }
+
+  private void finishFailedBatch(List<RoutedTask> tasks, Failure failure) {
+    RetryPolicy policy = RetryPolicy.selectPolicy(failure, node.limits());
+    if (policy.isolatesTasks(tasks)) {
+      for (RoutedTask routed : tasks) {
+        routed.isolationCause = failure;
         scheduleRetry(routed, null);
       }
       return;
     }
     // A read cannot be repeated once a later write of its batch may take effect.
     int lastUnknownIndex = -1;
-    for (int index = 0; unknown && index < batch.tasks.size(); index++) {
-      lastUnknownIndex = batch.tasks.get(index).task.isWrite() ? index : lastUnknownIndex;
+    for (int index = 0; failure.isOutcomeUnknown() && index < tasks.size(); index++) {
+      lastUnknownIndex = tasks.get(index).task.isWrite() ? index : lastUnknownIndex;
     }
-    for (int index = 0; index < batch.tasks.size(); index++) {
-      RoutedTask routed = batch.tasks.get(index);
-      if (failure == null && index < batch.executedCount) {
-        connection.dispatcher.recordExecution(connection.session, routed);
-        routed.completionHandler.run();
-      } else if (failure != null && isFinalForWrites(failure) && routed.task.isWrite()) {
-        connection.server.metrics.addCount(Counter.UNKNOWN_OUTCOMES, unknown ? 1 : 0);
+    for (int index = 0; index < tasks.size(); index++) {
+      RoutedTask routed = tasks.get(index);
+      if (policy.failsTask(routed.task)) {
+        node.metrics().addCount(Counter.UNKNOWN_OUTCOMES, failure.isOutcomeUnknown() ? 1 : 0);
         failTask(routed, formatFailure(failure));
       } else if (index < lastUnknownIndex) {
-        failTask(routed, Routing.ORDER_ERROR);
+        failTask(routed, ClientErrors.ORDER_ERROR);
       } else {
+        routed.followerAllowed &= routed.retriedAtFollower && policy != RetryPolicy.RETRY_AT_LEADER;
         scheduleRetry(routed, failure);
       }
     }
   }
 
-  private boolean isFinalForWrites(Failure failure) {
-    return switch (failure) {
-      case NOT_LEADER,
-          UNAVAILABLE,
-          AWAITING_SINKS,
-          OVERLOADED,
-          LOADING,
-          SOURCE_UNAVAILABLE,
-          SINK_BEHIND ->
-          false;
-      case READ_ONLY -> !connection.server.limits.forwardWrites();
-      case DISK_FULL,
-          TOO_LARGE,
-          SOURCE_UNREACHABLE,
-          SINK_FAR_BEHIND,
-          UNKNOWN_OUTCOME,
-          UNANSWERED,
-          UNREPLICATED ->
-          true;
-    };
-  }
-
   private void scheduleRetry(RoutedTask routed, @Nullable Failure failure) {
     routed.request.dropReply();
-    // A read that merely shared a batch with a refused write must not report the write's error.
-    routed.failure = failure != null && isFinalForWrites(failure) ? Failure.UNAVAILABLE : failure;
-    if (routed.failure == Failure.READ_ONLY) {
-      // The partition has become a sink, and the write is forwarded once the topology shows that.
-      routed.failure = Failure.SOURCE_UNAVAILABLE;
-    }
-    routed.followerAllowed &=
-        failure == null || (routed.retriedAtFollower && failure != Failure.LOADING);
+    routed.failure = failure;
     if (retryTasks == null) {
       retryTasks = new ArrayList<>();
     }
@@ -369,9 +357,14 @@ final class SlotQueue {
   }
 
   private void failTask(RoutedTask routed, String error) {
-    boolean reachesClient = !routed.request.abandoned && routed.request.arguments != null;
-    routed.request.reply.setError(
-        reachesClient ? connection.session.transaction.replaceRoutingError(routed, error) : error);
+    boolean reachesClient = !routed.request.hasTimedOut() && routed.request.getArguments() != null;
+    routed
+        .request
+        .getReply()
+        .setError(
+            reachesClient
+                ? router.listener.replaceRoutingError(error, routed.belongsToWrite())
+                : error);
     routed.completionHandler.run();
   }
 }

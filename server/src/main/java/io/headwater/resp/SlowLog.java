@@ -2,7 +2,7 @@ package io.headwater.resp;
 
 import io.headwater.command.Arguments;
 import io.headwater.command.ReplyWriter;
-import java.time.Instant;
+import io.headwater.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,32 +27,32 @@ final class SlowLog {
       String address,
       String clientName) {}
 
+  private final Clock clock;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long nextId;
-  private volatile long lastEntryNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
+  private volatile long lastEntryNanos;
 
-  static void addCommands(ServerCommands table, ServerCommands adminTable) {
-    table.addQuery(
-        "slowlog|get",
-        -2,
-        (session, arguments, reply) -> session.server.slowLog.writeEntries(arguments, reply));
-    table.addQuery(
-        "slowlog|len",
-        2,
-        (session, _, reply) -> reply.writeInteger(session.server.slowLog.getEntryCount()));
+  SlowLog(Clock clock) {
+    this.clock = clock;
+    lastEntryNanos = clock.getNanoTime() - MIN_INTERVAL_NANOS;
+  }
+
+  void addCommands(ServerCommands table, ServerCommands adminTable) {
+    table.addQuery("slowlog|get", -2, (_, arguments, reply) -> writeEntries(arguments, reply));
+    table.addQuery("slowlog|len", 2, (_, _, reply) -> reply.writeInteger(getEntryCount()));
     adminTable.addSessionCommand(
         "slowlog|reset",
         2,
-        (session, _, reply) -> {
-          session.server.slowLog.clearEntries();
+        (_, _, reply) -> {
+          clearEntries();
           reply.writeOk();
         });
   }
 
   /** Adds {@code request}, which has ended at {@code endNanos}, if it was slow. */
   void recordRequest(Session session, Request request, long endNanos) {
-    long durationNanos = endNanos - request.receivedNanos;
-    Arguments arguments = request.arguments;
+    long durationNanos = endNanos - request.getReceivedNanos();
+    Arguments arguments = request.getArguments();
     if (durationNanos >= THRESHOLD_MICROS * 1000
         && arguments != null
         && endNanos - lastEntryNanos >= MIN_INTERVAL_NANOS) {
@@ -65,11 +65,11 @@ final class SlowLog {
     entries.addFirst(
         new Entry(
             nextId++,
-            Instant.now().getEpochSecond(),
+            clock.getWallTime().getEpochSecond(),
             durationMicros,
             abbreviateArguments(arguments),
-            ConnectionCommands.formatAddress(session.connection.channel.remoteAddress()),
-            session.name));
+            session.getConnection().getRemoteAddress(),
+            session.getSettings().getName()));
     if (entries.size() > MAX_ENTRY_COUNT) {
       entries.removeLast();
     }

@@ -181,7 +181,7 @@ final class SubscriberCounts {
               channels.stream(),
               calls.stream()
                   .flatMap(SubscriberCounts::streamCandidates)
-                  .filter(broker.getSubscribers(kind)::containsKey))
+                  .filter(broker.getNames(kind)::contains))
           .forEach(name -> addCount(broker, kind, name));
     }
     if (!addKind(broker, SubscriptionKind.PATTERN)) {
@@ -194,7 +194,7 @@ final class SubscriberCounts {
 
   /** Returns whether all subscriptions of {@code kind} were within the bound. */
   private boolean addKind(MessageBroker broker, SubscriptionKind kind) {
-    for (Key name : broker.getSubscribers(kind).keySet()) {
+    for (Key name : broker.getNames(kind)) {
       if (remainingBytes <= 0) {
         return false;
       }
@@ -205,8 +205,6 @@ final class SubscriberCounts {
   }
 
   private void addCount(MessageBroker broker, SubscriptionKind kind, Key name) {
-    counts.put(
-        new Subscription(kind, name),
-        broker.getSubscribers(kind).getOrDefault(name, Set.of()).size());
+    counts.put(new Subscription(kind, name), broker.countSubscribers(kind, name));
   }
 }

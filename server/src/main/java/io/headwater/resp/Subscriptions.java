@@ -22,7 +22,10 @@ final class Subscriptions {
   /** The heap that a subscription needs beside its name. */
   private static final int SUBSCRIPTION_OVERHEAD_BYTES = 320;
 
-  private final Session session;
+  private final Connection connection;
+  private final ClientSettings settings;
+  private final NodeServices node;
+  private final MessageBroker broker;
   private final Map<SubscriptionKind, Set<Key>> namesByKind = new EnumMap<>(SubscriptionKind.class);
   private final ShardOwnership shardOwnership;
   private volatile int subscriptionCount;
@@ -33,9 +36,14 @@ final class Subscriptions {
   private long backlogBytes;
   private boolean overflowed;
 
-  Subscriptions(Session session) {
-    this.session = session;
-    shardOwnership = new ShardOwnership(session, getNames(SubscriptionKind.SHARD_CHANNEL));
+  Subscriptions(
+      Connection connection, ClientSettings settings, NodeServices node, MessageBroker broker) {
+    this.connection = connection;
+    this.settings = settings;
+    this.node = node;
+    this.broker = broker;
+    shardOwnership =
+        new ShardOwnership(connection, settings, node, getNames(SubscriptionKind.SHARD_CHANNEL));
   }
 
   boolean isSubscribed() {
@@ -58,12 +66,12 @@ final class Subscriptions {
             .filter(name -> !subscribed.contains(name))
             .mapToLong(Subscriptions::computeHeapBytes)
             .sum();
-    if (!session.connection.memory.tryCharge(addedBytes, false)) {
-      throw new CommandException(Routing.MEMORY_ERROR);
+    if (!connection.getMemory().tryCharge(addedBytes, false)) {
+      throw new CommandException(ClientErrors.MEMORY_ERROR);
     }
     for (Key name : names) {
       if (subscribed.add(name)) {
-        session.server.broker.addSubscriber(kind, name, this);
+        broker.addSubscriber(kind, name, this);
       }
       confirmChange(kind.subscribeCommand, kind, name, reply);
     }
@@ -76,7 +84,7 @@ final class Subscriptions {
       confirmChange(kind.unsubscribeCommand, kind, null, reply);
     }
     // A RESP2 client takes whatever follows the last confirmation for the reply to a command.
-    session.connection.writeMessages();
+    connection.writeMessages();
     for (Key name : removedNames) {
       removeName(kind, name);
       confirmChange(kind.unsubscribeCommand, kind, name, reply);
@@ -94,16 +102,15 @@ final class Subscriptions {
   synchronized void addMessage(SubscriptionKind kind, Key name, Publication publication) {
     if (overflowed
         || !getNames(kind).contains(name)
-        || (publication.sharded()
-            && shardOwnership.hasMoved(session.server.topology.get(), name))) {
+        || (publication.sharded() && shardOwnership.hasMoved(node.getTopology(), name))) {
       return;
     }
-    Connection connection = session.connection;
+
     ReplyWriter messages = backlog;
     if (messages == null) {
-      messages = new ReplyWriter(session.resp3);
+      messages = new ReplyWriter(settings.isResp3());
       backlog = messages;
-      connection.dispatcher.executeTask(() -> connection.dispatcher.scheduleMessages(connection));
+      connection.scheduleMessages();
     }
     messages.writePushHeader(kind == SubscriptionKind.PATTERN ? 4 : 3);
     messages.writeBulk(kind.messageType);
@@ -116,14 +123,21 @@ final class Subscriptions {
     // When memory is short, the subscribers above their share are closed first.
     boolean essential =
         backlogBytes == 0
-            || connection.memory.fitsShare(addedBytes, session.server.metrics.getConnectionCount());
+            || connection.getMemory().fitsShare(addedBytes, node.metrics().getConnectionCount());
     if (messages.getLength() <= MAX_BACKLOG_BYTES
-        && connection.memory.tryCharge(addedBytes, essential)) {
+        && connection.getMemory().tryCharge(addedBytes, essential)) {
       setBacklogBytes(messages.getHeapBytes());
     } else {
       overflowed = true;
       var _ = takeBacklog();
-      connection.dispatcher.executeTask(connection::closeSlowSubscriber);
+      connection
+          .getScheduler()
+          .execute(
+              () ->
+                  connection.closeAsStalled(
+                      "its unread messages exceed "
+                          + MAX_BACKLOG_BYTES
+                          + " bytes or the memory for clients"));
     }
   }
 
@@ -131,20 +145,20 @@ final class Subscriptions {
   synchronized @Nullable ReplyWriter takeBacklog() {
     ReplyWriter messages = backlog;
     backlog = null;
-    session.connection.memory.chargeBytes(-backlogBytes);
+    connection.getMemory().chargeBytes(-backlogBytes);
     setBacklogBytes(0);
     return messages;
   }
 
   private void setBacklogBytes(long bytes) {
-    session.server.metrics.unsentMessageBytes.addAndGet(bytes - backlogBytes);
+    node.metrics().addUnsentMessageBytes(bytes - backlogBytes);
     backlogBytes = bytes;
   }
 
   private void removeName(SubscriptionKind kind, Key name) {
     if (getNames(kind).remove(name)) {
-      session.server.broker.removeSubscriber(kind, name, this);
-      session.connection.memory.chargeBytes(-computeHeapBytes(name));
+      broker.removeSubscriber(kind, name, this);
+      connection.getMemory().chargeBytes(-computeHeapBytes(name));
       updateCount();
     }
   }

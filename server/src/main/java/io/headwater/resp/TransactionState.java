@@ -9,30 +9,26 @@ import io.headwater.command.Invocation;
 import io.headwater.command.ReplyWriter;
 import io.headwater.command.Task;
 import io.headwater.command.Transaction;
-import io.headwater.command.WatchedKey;
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.WorkMeter;
-import io.headwater.record.Key;
-import io.headwater.record.Version;
 import io.headwater.resp.ServerCommands.AsyncHandler;
 import io.headwater.resp.ServerCommands.QueryHandler;
 import io.headwater.resp.ServerCommands.SessionHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A connection's watched keys and the commands queued since {@code MULTI}. */
+/**
+ * A connection's commands since {@code MULTI}, which {@code EXEC} submits under its {@link
+ * Watches}.
+ */
 final class TransactionState {
   private static final Set<String> IMMEDIATE_COMMANDS = Set.of("exec", "discard", "quit", "reset");
 
@@ -40,82 +36,48 @@ final class TransactionState {
       Pattern.compile("^(TRYAGAIN|CLUSTERDOWN|LOADING)");
   private static final String ABORT_PREFIX = "EXECABORT Transaction discarded because of:";
 
-  /** The heap that a queued command or watched key needs beside its arguments. */
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
+  /** The state since {@code MULTI}. */
+  private sealed interface Queue {}
 
-  final WatchRegistrations registrations = new WatchRegistrations();
+  /** Each of {@code steps} adds its command to the transaction at {@code EXEC}. */
+  private record Open(List<Consumer<Transaction>> steps) implements Queue {}
+
+  /** A command was refused, so later ones are checked but not kept. */
+  private record Aborted() implements Queue {}
 
   private final Session session;
-  private final Map<Key, WatchedKey> watchedKeys = new LinkedHashMap<>();
-  private final UnguardedKeys unguardedKeys = new UnguardedKeys();
-
-  /** Each adds its command to the transaction at {@code EXEC}. */
-  private @Nullable List<Consumer<Transaction>> queued;
-
+  private final NodeServices node;
+  private final MessageBroker broker;
+  private final KeylessScriptRunner queryRunner;
+  private final TransactionMemory memory;
+  private final Watches watches;
+  private final UnguardedKeys unguardedKeys;
+  private @Nullable Queue queue;
   private @Nullable ScriptGroup queuedScripts;
 
-  /** Whether a {@code WATCH} ran while this node led its slot. */
-  private boolean watchedAtLeader;
-
-  /** The slots of {@link #watchedKeys}; several if a library has sent an UNWATCH elsewhere. */
-  private final BitSet watchedSlots = new BitSet();
-
-  private boolean movedWatchReported;
-  private long movedWatchReportNanos;
-
-  /** Whether the client may repeat a write elsewhere, which later reads must not overtake. */
-  private boolean writeRedirected;
-
-  private long chargedBytes;
-  private boolean aborted;
-
-  /** Whether a {@code WATCH} failed although the client had already sent further commands. */
-  private boolean watchFailed;
-
-  /** Reads the state of keys for {@code WATCH}. */
-  private record WatchTask(List<Key> keys, List<WatchedKey> result) implements Task {
-    @Override
-    public List<Key> getKeys() {
-      return keys;
-    }
-
-    @Override
-    public boolean isWrite() {
-      return false;
-    }
-
-    @Override
-    public boolean readsRecords() {
-      return false;
-    }
-
-    @Override
-    public void setPosition(Version position) {
-      result.replaceAll(watched -> watched.rebaseAbsence(position));
-    }
-
-    @Override
-    public void runTask(Keyspace keyspace, ReplyWriter reply) {
-      result.clear();
-      keys.forEach(key -> result.add(WatchedKey.readFrom(keyspace, key)));
-      reply.writeOk();
-    }
-  }
-
-  TransactionState(Session session) {
+  TransactionState(
+      Session session, NodeServices node, MessageBroker broker, KeylessScriptRunner queryRunner) {
     this.session = session;
+    this.node = node;
+    this.broker = broker;
+    this.queryRunner = queryRunner;
+    memory =
+        new TransactionMemory(session.getConnection().getMemory(), node.limits().maxRequestBytes());
+    watches = new Watches(session, node, memory);
+    unguardedKeys = watches.getUnguardedKeys();
   }
 
-  static void addCommands(ServerCommands table) {
+  /** {@code states} returns the state of a session. */
+  static void addCommands(ServerCommands table, Function<Session, TransactionState> states) {
     table.addSessionCommand(
-        "multi", 1, (session, _, reply) -> session.transaction.startQueueing(reply));
+        "multi", 1, (session, _, reply) -> states.apply(session).startQueueing(reply));
     table.addSessionCommand(
-        "discard", 1, (session, _, reply) -> session.transaction.discardQueue(reply));
+        "discard", 1, (session, _, reply) -> states.apply(session).discardQueue(reply));
     table.addSessionCommand(
         "unwatch",
         1,
         (session, _, reply) -> {
-          session.transaction.resetState();
+          states.apply(session).resetState();
           reply.writeOk();
         });
     table.addAsyncCommand(
@@ -123,13 +85,18 @@ final class TransactionState {
         1,
         Access.NONE,
         KeyPositions.NONE,
-        (session, _, request) -> session.transaction.executeQueue(request));
+        (session, _, request) -> states.apply(session).executeQueue(request));
     table.addAsyncCommand(
         "watch",
         -2,
         Access.NONE,
         KeyPositions.ALL,
-        (session, arguments, request) -> session.transaction.watchKeys(arguments, request));
+        (session, arguments, request) ->
+            states.apply(session).watches.watchKeys(arguments, request));
+  }
+
+  Watches getWatches() {
+    return watches;
   }
 
   /** Returns whether {@code command} runs, instead of being queued, after {@code MULTI}. */
@@ -138,33 +105,30 @@ final class TransactionState {
   }
 
   boolean isQueueing() {
-    return queued != null;
+    return queue != null;
   }
 
   /**
    * After its pipeline, a failed {@code WATCH} concerns only the slots of {@link #unguardedKeys}.
    */
   void onRequestParsed(Arguments arguments) {
-    if (watchFailed
-        && queued == null
-        && !session.connection.hasUnparsedInput()
+    if (unguardedKeys.coversPipeline()
+        && queue == null
+        && !session.getConnection().hasUnparsedInput()
         && !arguments.isKeyword(0, "multi")) {
-      watchFailed = false;
+      unguardedKeys.setCoversPipeline(false);
     }
-  }
-
-  /** Records a {@code WATCH} that was refused before its keys were known. */
-  void recordRejectedWatch() {
-    unguardedKeys.addUnknownKeys();
   }
 
   /**
    * Makes the {@code EXEC} of an open transaction fail, and returns the reply for {@code error}.
    */
   String markAborted(CommandException error) {
-    aborted = queued != null;
+    if (queue != null) {
+      queue = new Aborted();
+    }
     String message = String.valueOf(error.getMessage());
-    return aborted && !(watchedKeys.isEmpty() && unguardedKeys.isEmpty())
+    return queue != null && !(watches.getWatchedKeys().isEmpty() && unguardedKeys.isEmpty())
         ? replaceRetriedCode(message)
         : message;
   }
@@ -189,63 +153,54 @@ final class TransactionState {
   }
 
   void resetState() {
-    session.connection.memory.chargeBytes(-chargedBytes);
-    chargedBytes = 0;
-    watchedKeys.clear();
-    registrations.cancelCurrentGroup();
-    unguardedKeys.removeAllKeys();
-    queued = null;
+    memory.releaseEntries();
+    watches.removeAllKeys();
+    queue = null;
     queuedScripts = null;
-    watchedAtLeader = false;
-    watchedSlots.clear();
-    movedWatchReported = false;
-    writeRedirected = false;
-    aborted = false;
-    watchFailed = false;
   }
 
   /** Queues a command. One that is refused aborts the transaction. */
   void queueCommand(Request request, Command command, Arguments arguments) {
-    List<Consumer<Transaction>> steps = Objects.requireNonNull(queued);
+    long argumentBytes = request.getArgumentBytes();
     try {
       if (command.handler() instanceof SessionHandler
           || command.handler() instanceof AsyncHandler) {
         requireQuery(command, arguments);
-        if (chargeEntry(request.argumentBytes)) {
-          long argumentBytes = request.argumentBytes;
-          steps.add(
+        if (queue instanceof Open open) {
+          memory.chargeEntry(argumentBytes);
+          open.steps.add(
               transaction ->
                   transaction.addConstantStep(evaluateQuery(command, arguments, argumentBytes)));
         }
       } else {
-        Task task = session.server.createTask(command, arguments);
+        Task task = ServerCommands.createTask(command, arguments);
         requireLocalRoute(task);
-        if (task instanceof ScriptTask call
-            ? chargeScriptCall(call, request.argumentBytes)
-            : chargeEntry(request.argumentBytes)) {
-          steps.add(transaction -> transaction.addStep(task));
+        if (queue instanceof Open open) {
+          chargeTask(task, argumentBytes);
+          open.steps.add(transaction -> transaction.addStep(task));
         }
       }
     } catch (CommandException error) {
       throw new CommandException(markAborted(error));
     }
-    request.reply.writeStatus("QUEUED");
-    session.connection.finishRequest(request);
+    request.getReply().writeStatus("QUEUED");
+    session.finishRequest(request);
   }
 
-  /** Like {@link #chargeEntry}. A call also retains its script if the cache evicts it. */
-  private boolean chargeScriptCall(ScriptTask call, long argumentBytes) {
+  /** A script call also retains its script if the cache evicts it. */
+  private void chargeTask(Task task, long argumentBytes) {
+    if (!(task instanceof ScriptTask call)) {
+      memory.chargeEntry(argumentBytes);
+      return;
+    }
     if (queuedScripts == null) {
-      queuedScripts = new ScriptGroup(session.server.broker);
+      queuedScripts = new ScriptGroup(broker);
     }
     ScriptGroup group = queuedScripts;
     int sourceBytes =
         group.containsScript(call.getScript()) ? 0 : call.getScript().getSource().length;
-    boolean kept = chargeEntry(Math.max(argumentBytes, sourceBytes));
-    if (kept) {
-      call.joinGroup(group);
-    }
-    return kept;
+    memory.chargeEntry(Math.max(argumentBytes, sourceBytes));
+    call.joinGroup(group);
   }
 
   private static void requireQuery(Command command, Arguments arguments) {
@@ -259,17 +214,17 @@ final class TransactionState {
 
   /** Charges the result in place of the {@code argumentBytes} of the queued command. */
   private ReplyWriter evaluateQuery(Command command, Arguments arguments, long argumentBytes) {
-    ReplyWriter result = new ReplyWriter(session.resp3);
+    ReplyWriter result = new ReplyWriter(session.getSettings().isResp3());
     if (PubSubCommands.isPublishCommand(command)) {
-      session.server.broker.deferMessage(arguments, result, result);
+      broker.deferMessage(arguments, result, result);
     } else if (command.handler() instanceof QueryHandler handler) {
       handler.evaluateQuery(session, arguments, result);
     } else {
       result.writeOk();
     }
     long addedBytes = (long) result.getLength() + result.getPublicationBytes() - argumentBytes;
-    if (addedBytes > ENTRY_OVERHEAD_BYTES) {
-      chargeEntry(addedBytes);
+    if (addedBytes > TransactionMemory.ENTRY_OVERHEAD_BYTES) {
+      memory.chargeEntry(addedBytes);
     }
     return result;
   }
@@ -280,14 +235,12 @@ final class TransactionState {
     if (slot == Invocation.NO_SLOT) {
       return;
     }
-    Topology topology = session.server.topology.get();
-    boolean followerAllowed = session.readOnly && !task.isWrite();
-    switch (Routing.chooseRoute(session.server.limits, topology, slot, task, followerAllowed)) {
-      case READ_ONLY ->
-          throw new CommandException(
-              Routing.formatFailure(session.server, Failure.READ_ONLY, slot));
+    Topology topology = node.getTopology();
+    boolean followerAllowed = session.getSettings().isReadOnly() && !task.isWrite();
+    switch (Routing.chooseRoute(node.limits(), topology, slot, task, followerAllowed)) {
+      case READ_ONLY -> throw new CommandException(node.formatFailure(Failure.READ_ONLY, slot));
       case REDIRECT -> {
-        if (!isWatchedAtLeader(slot)) {
+        if (!watches.isWatchedAtLeader(slot)) {
           throw new CommandException(Routing.formatRedirect(topology, slot));
         }
       }
@@ -295,85 +248,13 @@ final class TransactionState {
     }
   }
 
-  /**
-   * Returns whether this node led {@code slot} when it watched a key of it. A transaction then
-   * aborts after a leader change, because libraries follow a redirect without repeating the {@code
-   * WATCH}.
-   */
-  private boolean isWatchedAtLeader(int slot) {
-    return watchedAtLeader && watchedSlots.get(slot);
-  }
-
-  boolean allowsFollowerReads(Topology topology) {
-    return !writeRedirected && hasWatchMoved(topology);
-  }
-
-  /**
-   * Returns whether this node has stopped leading the slot of a watched key. A library that learns
-   * this sends the transaction to the new leader, without its {@code WATCH}.
-   */
-  private boolean hasWatchMoved(Topology topology) {
-    return watchedAtLeader
-        && watchedSlots.stream()
-            .anyMatch(slot -> Routing.chooseNode(topology, slot, false) != Routing.Route.LOCAL);
-  }
-
-  /**
-   * Replaces an {@code error} that would reveal {@link #hasWatchMoved} only to the library. The
-   * first replacement reaches the application. Libraries handle the later ones without updating
-   * their slot map, so that a connection with a forgotten watch remains usable.
-   */
-  String replaceRoutingError(RoutedTask routed, String error) {
-    if (watchedKeys.isEmpty() || !(error.startsWith("MOVED") || error.startsWith("CLUSTERDOWN"))) {
-      return error;
-    }
-    boolean watchMoved = hasWatchMoved(session.server.topology.get());
-    if (watchMoved && !movedWatchReported) {
-      movedWatchReported = true;
-      movedWatchReportNanos = System.nanoTime();
-      return "ERR the command did not run: the leader changed after WATCH; repeat the transaction from its WATCH";
-    }
-    writeRedirected |= routed.belongsToWrite();
-    if (!watchMoved) {
-      return error;
-    }
-    if (error.startsWith("MOVED")) {
-      return error.replaceFirst("MOVED", "ASK");
-    }
-    // Only CLUSTERDOWN makes a library leave a node that is cut off from its peers.
-    boolean expired =
-        System.nanoTime() - movedWatchReportNanos > session.server.limits.stallTimeout().toNanos();
-    return expired ? error : error.replaceFirst("CLUSTERDOWN", "TRYAGAIN");
-  }
-
-  private boolean isLocalLeader(int slot) {
-    return Routing.chooseNode(session.server.topology.get(), slot, false) == Routing.Route.LOCAL;
-  }
-
-  /** Charges an entry of {@code bytes}, and returns false if it need not be kept. */
-  private boolean chargeEntry(long bytes) {
-    if (aborted) {
-      return false;
-    }
-    long entryBytes = bytes + ENTRY_OVERHEAD_BYTES;
-    int limit = session.server.limits.maxRequestBytes();
-    if (chargedBytes + entryBytes > limit) {
-      throw CommandException.createSizeError("transaction", chargedBytes + entryBytes, limit);
-    }
-    if (!session.connection.memory.tryCharge(entryBytes, true)) {
-      throw new CommandException(Routing.MEMORY_ERROR);
-    }
-    chargedBytes += entryBytes;
-    return true;
-  }
-
   private void startQueueing(ReplyWriter reply) {
-    queued = new ArrayList<>();
+    queue = new Open(new ArrayList<>());
     reply.writeOk();
   }
 
   private void discardQueue(ReplyWriter reply) {
-    if (queued == null) {
+    if (queue == null) {
       throw new CommandException("ERR DISCARD without MULTI");
     }
     resetState();
@@ -381,25 +262,24 @@ final class TransactionState {
   }
 
   private void executeQueue(Request request) {
-    if (queued == null) {
+    if (queue == null) {
       throw new CommandException("ERR EXEC without MULTI");
     }
-    if (aborted) {
+    if (!(queue instanceof Open open)) {
       resetState();
       throw new CommandException("EXECABORT Transaction discarded because of previous errors.");
     }
-    var transaction = new Transaction(watchedKeys.values());
-    var remainingSteps = new ArrayDeque<>(queued);
-    session.server.keylessScriptRunner.runQuery(
-        session.connection,
+    var transaction = new Transaction(watches.getWatchedKeys());
+    var remainingSteps = new ArrayDeque<>(open.steps);
+    queryRunner.runQuery(
+        session.getConnection(),
         request,
         () -> addSteps(remainingSteps, transaction, request),
         () -> {
           try {
             startTransaction(request, transaction);
           } catch (CommandException error) {
-            request.reply.setError(error.getMessage());
-            session.connection.finishRequest(request);
+            session.failRequest(request, error.getMessage());
           }
         });
   }
@@ -412,114 +292,66 @@ final class TransactionState {
         steps.element().accept(transaction);
       }
     } catch (CommandException error) {
-      request.reply.setError(createAbortError(error).getMessage());
+      request.getReply().setError(createAbortError(error).getMessage());
     }
   }
 
   private void startTransaction(Request request, Transaction transaction) {
-    if (request.reply.isError()) {
-      request.reply.setError(markAborted(new CommandException(request.reply.getErrorMessage())));
+    if (request.getReply().isError()) {
+      request
+          .getReply()
+          .setError(markAborted(new CommandException(request.getReply().getErrorMessage())));
       resetState();
-      session.connection.finishRequest(request);
+      session.finishRequest(request);
       return;
     }
-    boolean watching = watchFailed || !watchedKeys.isEmpty();
-    boolean unguarded = watchFailed || unguardedKeys.sharesSlot(transaction.getKeys());
-    request.argumentBytes += chargedBytes;
-    chargedBytes = 0;
+    boolean watching = unguardedKeys.coversPipeline() || !watches.getWatchedKeys().isEmpty();
+    boolean unguarded =
+        unguardedKeys.coversPipeline() || unguardedKeys.sharesSlot(transaction.getKeys());
+    memory.transferEntries(request);
     if (watching && !unguarded) {
       submitWatchingTransaction(request, transaction);
       return;
     }
     resetState();
     if (watching) {
-      request.reply.writeNullArray();
-      session.connection.finishRequest(request);
+      request.getReply().writeNullArray();
+      session.finishRequest(request);
     } else if (unguarded && transaction.mayHaveEffect()) {
       // The next user of a pooled connection expects no null, and could take it for a success.
-      request.reply.setError(ABORT_PREFIX + " an earlier WATCH of this connection failed");
-      session.connection.finishRequest(request);
+      session.failRequest(request, ABORT_PREFIX + " an earlier WATCH of this connection failed");
     } else {
       session.submitTask(request, transaction);
     }
   }
 
   private void submitWatchingTransaction(Request request, Transaction transaction) {
-    boolean redirectable = !watchedAtLeader;
+    boolean redirectable = !watches.isWatchedAtLeader();
     int slot;
     Runnable watchCanceller;
     try {
       slot = Invocation.computeCommonSlot(transaction.getKeys(), Invocation.NO_SLOT);
-      watchCanceller = registrations.detachCurrentGroup();
+      watchCanceller = watches.detachRegistrations();
     } finally {
       resetState();
     }
     Runnable completionHandler =
         () -> {
           watchCanceller.run();
-          if (request.reply.hasErrorCode("MOVED") && !redirectable) {
-            // See isWatchedAtLeader.
+          if (request.getReply().hasErrorCode("MOVED") && !redirectable) {
+            // See WatchState.
             request.dropReply();
-            request.reply.writeNullArray();
-          } else if (request.reply.isError()) {
-            request.reply.setError(replaceRetriedCode(request.reply.getErrorMessage()));
+            request.getReply().writeNullArray();
+          } else if (request.getReply().isError()) {
+            request.getReply().setError(replaceRetriedCode(request.getReply().getErrorMessage()));
           }
-          session.connection.finishRequest(request);
+          session.finishRequest(request);
         };
-    session.connection.submitTask(
-        slot, new RoutedTask(request, transaction, session.readOnly, completionHandler));
-  }
-
-  private void watchKeys(Arguments arguments, Request request) {
-    Connection connection = session.connection;
-    boolean failedBefore = watchFailed;
-    watchFailed |= connection.hasUnparsedInput();
-    List<Key> keys;
-    try {
-      keys = KeyPositions.ALL.extractKeys(arguments);
-    } catch (CommandException error) {
-      recordRejectedWatch();
-      throw error;
-    }
-    List<Key> newKeys = keys.stream().filter(key -> !watchedKeys.containsKey(key)).toList();
-    int slot;
-    try {
-      slot = Invocation.computeCommonSlot(keys, Invocation.NO_SLOT);
-      // The replica has a second entry for each key.
-      chargeEntry(request.argumentBytes + 2L * keys.size() * ENTRY_OVERHEAD_BYTES);
-    } catch (CommandException error) {
-      unguardedKeys.addKeys(newKeys);
-      throw error;
-    }
-    int partition = Routing.getPartition(session.server.topology.get(), slot);
-    registrations.addRegistration(session.server.service.registerWatch(partition, newKeys));
-    WatchTask task = new WatchTask(keys, new ArrayList<>());
-    boolean sentToLeader = !session.readOnly || isLocalLeader(slot);
-    Runnable failureHandler =
-        () -> {
-          watchFailed = failedBefore || connection.hasUnparsedInput();
-          unguardedKeys.addKeys(newKeys);
-        };
-    Runnable completionHandler =
-        () -> {
-          if (request.abandoned) {
-            // The client has got an error, and may have begun another transaction.
-          } else if (request.reply.isError()) {
-            failureHandler.run();
-          } else {
-            watchFailed = failedBefore;
-            unguardedKeys.removeKeys(keys);
-            watchedAtLeader |= sentToLeader || isLocalLeader(slot);
-            watchedSlots.set(slot);
-            task.result.forEach(watched -> watchedKeys.putIfAbsent(watched.key(), watched));
-          }
-          connection.finishRequest(request);
-        };
-    request.timeoutHandler = failureHandler;
-    connection.runAlone(
-        request,
-        () ->
-            connection.submitTask(
-                slot, new RoutedTask(request, task, session.readOnly, completionHandler)));
+    session
+        .getRouter()
+        .submitTask(
+            slot,
+            new RoutedTask(
+                request, transaction, session.getSettings().isReadOnly(), completionHandler));
   }
 }

@@ -20,6 +20,18 @@ final class UnguardedKeys {
 
   private final Map<Long, Integer> slotsByKeyHash = new HashMap<>();
   private boolean coversAllSlots;
+  private boolean coversPipeline;
+
+  /**
+   * Returns whether a {@code WATCH} failed although the client had already sent further commands.
+   */
+  boolean coversPipeline() {
+    return coversPipeline;
+  }
+
+  void setCoversPipeline(boolean covered) {
+    coversPipeline = covered;
+  }
 
   void addKeys(Collection<Key> keys) {
     for (Key key : keys) {
@@ -42,6 +54,7 @@ final class UnguardedKeys {
   void removeAllKeys() {
     slotsByKeyHash.clear();
     coversAllSlots = false;
+    coversPipeline = false;
   }
 
   boolean isEmpty() {

@@ -7,12 +7,15 @@ import io.headwater.forwarding.Confirmation;
 import io.headwater.forwarding.ConfirmationQuery;
 import io.headwater.resp.SiteWaits.SiteWait;
 import io.headwater.resp.WrittenPositions.PartitionPosition;
+import io.headwater.runtime.Scheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code WAIT numsinks timeout}: replies with the number of sinks that hold every write that
@@ -30,7 +33,13 @@ final class WaitCommand {
   /** How long after the command's timeout a leader's answer still counts. */
   private static final long ANSWER_GRACE_MILLIS = 1000;
 
+  /** How often the command checks for its timeout and for the end of its connection. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  private final Session session;
   private final Connection connection;
+  private final NodeServices node;
+  private final SiteWaits siteWaits;
   private final Request request;
   private final int requiredCount;
   private final long timeoutMillis;
@@ -38,12 +47,23 @@ final class WaitCommand {
   /** The sinks that are known to hold each position. */
   private final Map<PartitionPosition, Set<String>> sinksByPosition = new HashMap<>();
 
+  /** Null before the start and after the end. */
+  private @Nullable SiteWait siteWait;
+
   private long startNanos;
   private int pendingQueryCount;
   private boolean lost;
 
-  private WaitCommand(Session session, Arguments arguments, Request request) {
-    this.connection = session.connection;
+  private WaitCommand(
+      Session session,
+      NodeServices node,
+      SiteWaits siteWaits,
+      Arguments arguments,
+      Request request) {
+    this.session = session;
+    this.node = node;
+    this.siteWaits = siteWaits;
+    connection = session.getConnection();
     this.request = request;
     requiredCount = Math.clamp(arguments.parseLong(1), 0, Integer.MAX_VALUE);
     long millis =
@@ -54,114 +74,149 @@ final class WaitCommand {
     timeoutMillis = millis == 0 ? Long.MAX_VALUE : millis;
   }
 
-  static void addCommands(ServerCommands table) {
+  static void addCommands(ServerCommands table, NodeServices node, Scheduler scheduler) {
+    var siteWaits =
+        new SiteWaits(
+            node.crossSite(),
+            () -> node.getTopology().partitions().size(),
+            scheduler,
+            node.clock());
     table.addAsyncCommand(
         "wait",
         3,
         Command.Access.NONE,
         Command.KeyPositions.NONE,
         (session, arguments, request) ->
-            session.connection.runBlocking(
-                request,
-                ReadAheadBuffer.Blocker.WAIT,
-                new WaitCommand(session, arguments, request)::startWait));
+            session
+                .getConnection()
+                .runBlocking(
+                    request,
+                    ReadAheadBuffer.Blocker.WAIT,
+                    new WaitCommand(session, node, siteWaits, arguments, request)::startWait));
   }
 
   private void startWait() {
-    startNanos = System.nanoTime();
-    connection
-        .writtenPositions
+    startNanos = node.clock().getNanoTime();
+    session
+        .getRouter()
+        .getWrittenPositions()
         .listPositions()
         .forEach(written -> sinksByPosition.put(written, new HashSet<>()));
+    pendingQueryCount = sinksByPosition.size();
+    queryLeaders();
     joinSiteWait(timeoutMillis);
+    scheduleCheck();
   }
 
   private void joinSiteWait(long waitMillis) {
-    queryLeaders(
-        connection.server.siteWaits.joinWait(new SiteWaits.Condition(requiredCount, waitMillis)));
+    siteWait = siteWaits.joinWait(new SiteWaits.Condition(requiredCount, waitMillis));
+    var _ = siteWait.getResult().thenRunAsync(this::checkProgress, connection.getScheduler());
   }
 
-  /** One round. It ends soon even without a timeout, so that the command notices a close. */
-  private void queryLeaders(SiteWait siteWait) {
-    pendingQueryCount = sinksByPosition.size() + 1;
-    long remainingMillis = Math.clamp(getRemainingMillis(), 0, Integer.MAX_VALUE);
-    long queryMillis = Math.min(remainingMillis, ConfirmationQuery.MAX_TIMEOUT.toMillis());
+  private void scheduleCheck() {
+    connection
+        .getScheduler()
+        .schedule(
+            CHECK_INTERVAL,
+            () -> {
+              checkProgress();
+              if (siteWait != null) {
+                scheduleCheck();
+              }
+            });
+  }
+
+  /** Queries each position of the connection's own writes. */
+  private void queryLeaders() {
+    long queryMillis =
+        Math.clamp(getRemainingMillis(), 0, ConfirmationQuery.MAX_TIMEOUT.toMillis());
     for (PartitionPosition written : sinksByPosition.keySet()) {
       var _ =
-          connection
-              .server
-              .crossSite
+          node.crossSite()
               .awaitConfirmations(
                   written.partition(),
                   new ConfirmationQuery(written.position(), requiredCount, queryMillis))
               .exceptionally(_ -> Confirmation.NONE)
-              .completeOnTimeout(
-                  Confirmation.NONE, remainingMillis + ANSWER_GRACE_MILLIS, TimeUnit.MILLISECONDS)
               .thenAcceptAsync(
-                  confirmation -> {
-                    receiveConfirmation(written, confirmation);
-                    finishQuery(siteWait);
-                  },
-                  connection.channel.eventLoop());
+                  confirmation -> receiveConfirmation(written, confirmation),
+                  connection.getScheduler());
     }
-    var _ =
-        siteWait
-            .getResult()
-            .copy()
-            .completeOnTimeout(
-                Confirmation.NONE, ConfirmationQuery.MAX_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .thenRunAsync(() -> finishQuery(siteWait), connection.channel.eventLoop());
   }
 
   private void receiveConfirmation(PartitionPosition written, Confirmation confirmation) {
+    if (siteWait == null) {
+      return;
+    }
     Objects.requireNonNull(sinksByPosition.get(written)).addAll(confirmation.sinkNames());
+    WrittenPositions writtenPositions = session.getRouter().getWrittenPositions();
     if (confirmation.lost()) {
       // A loss is reported once, so that a pooled connection remains usable.
       lost = true;
-      connection.writtenPositions.removePosition(written);
-    } else if (confirmation.sinkNames().containsAll(connection.server.crossSite.getSinkNames())) {
-      connection.writtenPositions.removeIfSuperseded(written);
+      writtenPositions.removePosition(written);
+    } else if (confirmation.sinkNames().containsAll(node.crossSite().getSinkNames())) {
+      writtenPositions.removeIfSuperseded(written);
+    }
+    pendingQueryCount--;
+    checkProgress();
+  }
+
+  private void checkProgress() {
+    SiteWait joinedWait = siteWait;
+    long remainingMillis = getRemainingMillis();
+    boolean answersOverdue = remainingMillis <= -ANSWER_GRACE_MILLIS;
+    if (joinedWait == null || (pendingQueryCount > 0 && !answersOverdue && connection.isOpen())) {
+      return;
+    }
+    boolean siteAnswered = joinedWait.getResult().isDone();
+    Confirmation site = joinedWait.getResult().getNow(Confirmation.NONE);
+    int sinkCount = countSinks(site.sinkNames());
+    if (lost || site.lost()) {
+      request.getReply().setError(lost ? LOST_ERROR : SITE_LOST_ERROR);
+    } else if (answersOverdue
+        || (siteAnswered && (sinkCount >= requiredCount || remainingMillis <= 0))) {
+      request.getReply().writeInteger(sinkCount);
+    } else if (connection.isEnding()
+        && timeoutMillis - remainingMillis >= ConfirmationQuery.MAX_TIMEOUT.toMillis()) {
+      // The commands behind this one must not run before its condition holds.
+      connection.closeAfterReplies();
+      request.getReply().setError("ERR WAIT ended before its timeout: the connection is closing");
+    } else {
+      continueWait(joinedWait, remainingMillis);
+      return;
+    }
+    joinedWait.leaveWait();
+    siteWait = null;
+    session.finishRequest(request);
+  }
+
+  private void continueWait(SiteWait joinedWait, long remainingMillis) {
+    Set<String> sinkNames = node.crossSite().getSinkNames();
+    boolean siteAnswered = joinedWait.getResult().isDone();
+    Confirmation site = joinedWait.getResult().getNow(Confirmation.NONE);
+    if (siteAnswered
+        && remainingMillis > 0
+        && site.sinkNames().stream().filter(sinkNames::contains).count() < requiredCount) {
+      // A sink that had confirmed the writes has been removed.
+      joinedWait.leaveWait();
+      joinSiteWait(remainingMillis);
+    }
+    if (pendingQueryCount == 0
+        && !sinksByPosition.isEmpty()
+        && (siteAnswered || countSinks(sinkNames) < requiredCount)) {
+      pendingQueryCount = sinksByPosition.size();
+      connection.getScheduler().schedule(ConnectionLoop.RETRY_INTERVAL, this::queryLeaders);
     }
   }
 
-  private void finishQuery(SiteWait siteWait) {
-    if (--pendingQueryCount > 0) {
-      return;
-    }
-    boolean siteAnswered = siteWait.getResult().isDone();
-    Confirmation site = siteWait.getResult().getNow(Confirmation.NONE);
-    Set<String> sinkNames = new HashSet<>(connection.server.crossSite.getSinkNames());
-    sinkNames.retainAll(site.sinkNames());
-    boolean siteInsufficient = siteAnswered && sinkNames.size() < requiredCount;
+  /** Returns how many of {@code candidates} are sinks that hold the connection's own writes. */
+  private int countSinks(Set<String> candidates) {
+    Set<String> sinkNames = new HashSet<>(node.crossSite().getSinkNames());
+    sinkNames.retainAll(candidates);
     sinksByPosition.values().forEach(sinkNames::retainAll);
-    long remainingMillis = getRemainingMillis();
-    if (lost || site.lost()) {
-      request.reply.setError(lost ? LOST_ERROR : SITE_LOST_ERROR);
-    } else if (siteAnswered
-        ? sinkNames.size() >= requiredCount || remainingMillis <= 0
-        : remainingMillis <= -ANSWER_GRACE_MILLIS) {
-      request.reply.writeInteger(sinkNames.size());
-    } else if (connection.isEnding()) {
-      // The commands behind this one must not run before its condition holds.
-      connection.closeAfterReplies();
-      request.reply.setError("ERR WAIT ended before its timeout: the connection is closing");
-    } else if (siteInsufficient) {
-      // A sink that had confirmed the writes has been removed.
-      siteWait.leaveWait();
-      joinSiteWait(remainingMillis);
-      return;
-    } else {
-      connection.dispatcher.scheduleTask(
-          () -> queryLeaders(siteWait), Dispatcher.RETRY_INTERVAL_MILLIS);
-      return;
-    }
-    siteWait.leaveWait();
-    if (connection.isOpen()) {
-      connection.finishRequest(request);
-    }
+    return sinkNames.size();
   }
 
   private long getRemainingMillis() {
-    return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return timeoutMillis - TimeUnit.NANOSECONDS.toMillis(node.clock().getNanoTime() - startNanos);
   }
 }

@@ -1,5 +1,7 @@
 package io.headwater.runtime;
 
+import java.time.Instant;
+
 /** Time source. Thread-safe. */
 public interface Clock {
   /** Returns monotonic nanoseconds from an arbitrary origin. */
@@ -13,4 +15,9 @@ public interface Clock {
 
   /** Returns wall-clock milliseconds since 1970, which may jump in either direction. */
   long getWallTimeMillis();
+
+  /** Like {@link #getWallTimeMillis}, with the clock's full precision. */
+  default Instant getWallTime() {
+    return Instant.ofEpochMilli(getWallTimeMillis());
+  }
 }

@@ -46,4 +46,9 @@ public final class SystemClock implements Clock {
   public long getWallTimeMillis() {
     return System.currentTimeMillis();
   }
+
+  @Override
+  public Instant getWallTime() {
+    return Instant.now();
+  }
 }

@@ -65,7 +65,7 @@ class AdmissionControlTest {
           .during(StallDetector.MIN_STALL_DURATION.plusMillis(100))
           .until(() -> second.callCommands("GET a").equals(List.of("$-1")));
       assertThat(second.callCommands("INCR a", "INCR b"))
-          .containsExactly("-" + Routing.STALL_ERROR, ":1");
+          .containsExactly("-" + ClientErrors.STALL_ERROR, ":1");
       server.service.completeSubmission(stalled);
       assertThat(first.readReplies(1)).containsExactly(":1");
       assertThat(second.callCommands("INCR a")).containsExactly(":2");

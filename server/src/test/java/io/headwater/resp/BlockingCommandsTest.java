@@ -127,7 +127,7 @@ class BlockingCommandsTest {
       consumer.sendCommands("SET a " + "x".repeat(1 << 20));
     }
 
-    assertThat(consumer.readReply().text()).isEqualTo(Routing.MEMORY_ERROR);
+    assertThat(consumer.readReply().text()).isEqualTo(ClientErrors.MEMORY_ERROR);
     assertThat(consumer.readReplies(writeCount)).containsOnly("+OK");
   }
 

@@ -2,13 +2,15 @@ package io.headwater.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.runtime.SystemClock;
 import org.junit.jupiter.api.Test;
 
 class FanOutPacerTest {
   private long messageBytes;
   private long otherBytes;
   private final FanOutPacer pacer =
-      new FanOutPacer(() -> messageBytes, () -> messageBytes + otherBytes, 160 << 20);
+      new FanOutPacer(
+          () -> messageBytes, () -> messageBytes + otherBytes, 160 << 20, new SystemClock());
 
   @Test
   void waitsOnlyForMessages() {

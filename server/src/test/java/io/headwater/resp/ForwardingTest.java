@@ -662,12 +662,11 @@ class ForwardingTest {
     WireClient consumer = server.connectClient();
     long sessionId = Long.parseLong(consumer.callCommand("CLIENT ID").text());
     consumer.sendCommands(command);
-    await()
-        .until(
-            () ->
-                server.server.state.sessions.stream()
-                    .anyMatch(
-                        session -> session.id == sessionId && session.blockedCommand != null));
+    try (var observer = new WireClient(server.server.getAddress().getPort())) {
+      await()
+          .until(
+              () -> observer.callCommand("CLIENT LIST ID " + sessionId).text().contains("flags=b"));
+    }
     return consumer;
   }
 

@@ -189,7 +189,7 @@ class LimitsTest {
     WireClient other = server.connectClient();
     other.sendBytes("*2\r\n$4\r\nECHO\r\n$4000000\r\n");
     await().until(() -> server.metrics.getMemoryBytes() > 3 * MIB);
-    String error = "-" + Routing.MEMORY_ERROR;
+    String error = "-" + ClientErrors.MEMORY_ERROR;
     assertThat(client.callCommands("SET a " + "v".repeat(3 * MIB), "GETDEL a", "EXISTS a"))
         .containsExactly(error, error, ":1");
     other.close();
@@ -208,7 +208,7 @@ class LimitsTest {
     }
     await().until(() -> server.metrics.getMemoryBytes() > 2 * MIB / 8 * 5);
     client.sendBytes(header);
-    assertThat(client.readReply().text()).isEqualTo(Routing.MEMORY_ERROR);
+    assertThat(client.readReply().text()).isEqualTo(ClientErrors.MEMORY_ERROR);
     assertThat(server.connectClient().callCommands("INCR a")).containsExactly(":1");
   }
 

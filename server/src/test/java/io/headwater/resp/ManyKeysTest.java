@@ -17,7 +17,7 @@ class ManyKeysTest {
       IntStream.range(0, 50_000).mapToObj(index -> "{a}" + index).collect(Collectors.joining(" "));
 
   @AutoClose private final TestServer server = new TestServer();
-  private final ThreadPoolExecutor executor = server.server.state.keyExecutor;
+  private final ThreadPoolExecutor executor = server.server.state.keyPreparer.getExecutor();
 
   @Test
   void keysAreHashedOffTheEventLoopAndLaterRequestsKeepTheirOrder() throws IOException {
@@ -61,8 +61,7 @@ class ManyKeysTest {
     client.sendCommands("EXISTS " + KEYS);
     await().until(() -> executor.getQueue().size() == 1);
 
-    server.server.state.sessions.forEach(
-        session -> session.connection.channel.close().awaitUninterruptibly());
+    server.server.state.sessions.forEach(session -> session.getConnection().closeNow());
     await().until(server.server.state.sessions::isEmpty);
 
     assertThat(server.metrics.getMemoryBytes()).isGreaterThan(KEYS.length());

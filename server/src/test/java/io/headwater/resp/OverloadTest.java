@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No request waits without a limit for an overloaded node. */
 class OverloadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final String READ_TIMEOUT = "-" + Routing.READ_TIMEOUT_ERROR;
-  private static final String WRITE_TIMEOUT = "-" + Routing.WRITE_TIMEOUT_ERROR;
+  private static final String READ_TIMEOUT = "-" + ClientErrors.READ_TIMEOUT_ERROR;
+  private static final String WRITE_TIMEOUT = "-" + ClientErrors.WRITE_TIMEOUT_ERROR;
 
   @AutoClose
   private final TestServer server =
@@ -37,7 +37,7 @@ class OverloadTest {
 
     assertThat(client.callCommands("SET a " + "x".repeat(10_000), "GET b", "PING"))
         .containsExactly(
-            "-" + Routing.WRITE_TIMEOUT_ERROR, "-" + Routing.READ_TIMEOUT_ERROR, "+PONG");
+            "-" + ClientErrors.WRITE_TIMEOUT_ERROR, "-" + ClientErrors.READ_TIMEOUT_ERROR, "+PONG");
     assertThat(server.metrics.getMemoryBytes()).isPositive();
 
     server.service.holding = false;
@@ -54,7 +54,7 @@ class OverloadTest {
     MemoryService.Submission write = server.service.takeSubmission();
     server.service.holding = false;
     server.service.executeWithoutEffect(write);
-    assertThat(client.readReplies(1)).containsExactly("-" + Routing.WRITE_TIMEOUT_ERROR);
+    assertThat(client.readReplies(1)).containsExactly("-" + ClientErrors.WRITE_TIMEOUT_ERROR);
 
     write.operation().onSuccess();
 
@@ -188,7 +188,7 @@ class OverloadTest {
     subscriber.callCommand("SUBSCRIBE news");
     WireClient client = server.connectClient();
     var blocker = new Semaphore(0);
-    server.server.state.keylessScriptRunner.executor.execute(blocker::acquireUninterruptibly);
+    server.server.state.keylessScriptRunner.getExecutor().execute(blocker::acquireUninterruptibly);
     assertThat(client.callCommands("EVAL redis.call('publish','news','early') 0"))
         .containsExactly(READ_TIMEOUT);
 

@@ -99,7 +99,7 @@ class PipeliningTest {
     service.executeWithoutEffect(first);
     service.completeSubmission(second);
     first.operation().onFailure(Failure.NOT_LEADER);
-    assertThat(client.readReplies(2)).containsExactly("-" + Routing.ORDER_ERROR, ":1");
+    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.ORDER_ERROR, ":1");
     assertThat(client.callCommands("GET a")).containsExactly("$y");
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Failure;
 import java.io.EOFException;
 import java.io.IOException;
@@ -144,7 +145,8 @@ class PubSubTest {
 
   @Test
   void keepsASmallBacklogWhileOtherClientsHoldHalfOfTheMemory() throws IOException {
-    server.metrics.memoryBytes.addAndGet(server.server.state.limits.totalMemoryBytes() / 2);
+    ClientLimits limits = server.server.state.node.limits();
+    server.metrics.openAccount(limits).chargeBytes(limits.totalMemoryBytes() / 2);
     String command = "PUBLISH news " + "x".repeat(10_000);
     // Its own event loop queues both messages before it sends one.
     publisher.callCommands("HELLO 3", "SUBSCRIBE news");

@@ -212,7 +212,7 @@ class RequestCostTest {
         assertThat(subscriber.readReply().getElement(2).text()).isEqualTo(payload);
       }
       assertThat(findThreads("publish")).anyMatch(thread -> !earlierThreads.contains(thread));
-      await().until(() -> smallServer.metrics.unsentMessageBytes.get() == 0);
+      await().until(() -> smallServer.metrics.getUnsentMessageBytes() == 0);
     }
   }
 
@@ -224,7 +224,7 @@ class RequestCostTest {
             3, 4 << 20, 100_000, 50, 2 << 20, 2 << 20, timeout, timeout, false, timeout);
     try (var smallServer = new TestServer(limits)) {
       assertThat(smallServer.connectClient().callCommands("COMMAND INFO" + " get".repeat(20_000)))
-          .containsExactly("-" + Routing.MEMORY_ERROR);
+          .containsExactly("-" + ClientErrors.MEMORY_ERROR);
     }
   }
 

@@ -86,7 +86,7 @@ class RoutingTest {
   void sinkRefusesWritesAtEveryNode(int leader) throws IOException {
     server.setLeaders(true, _ -> leader);
     String refusal =
-        "-" + Routing.READ_ONLY_ERROR + " source_site=site-b epoch=2 lag_seconds=0.250";
+        "-" + ClientErrors.READ_ONLY_ERROR + " source_site=site-b epoch=2 lag_seconds=0.250";
     assertThat(client.callCommands("SET a 1", "MULTI", "DEL a", "EXEC"))
         .containsExactly(
             refusal,
@@ -411,7 +411,8 @@ class RoutingTest {
                     server.crossSite,
                     TestServer.NO_FORWARDER,
                     TestServer.NO_PEERS,
-                    () -> server.topology))
+                    () -> server.topology,
+                    server.clock))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining(address.getHostString() + ":" + address.getPort());
   }

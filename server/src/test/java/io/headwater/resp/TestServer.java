@@ -5,8 +5,11 @@ import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
+import io.headwater.runtime.Clock;
+import io.headwater.runtime.SystemClock;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.PeerNetwork;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -43,6 +47,29 @@ final class TestServer implements AutoCloseable {
   final MemoryService service = new MemoryService();
   final ScriptedCrossSiteService crossSite = new ScriptedCrossSiteService();
   final ClientMetrics metrics = new ClientMetrics();
+  final AtomicLong clockOffsetNanos = new AtomicLong();
+
+  /** The system's clock, plus {@link #clockOffsetNanos}. */
+  final Clock clock =
+      new Clock() {
+        private final Clock system = new SystemClock();
+
+        @Override
+        public long getNanoTime() {
+          return system.getNanoTime() + clockOffsetNanos.get();
+        }
+
+        @Override
+        public long getOriginId() {
+          return system.getOriginId();
+        }
+
+        @Override
+        public long getWallTimeMillis() {
+          return system.getWallTimeMillis() + clockOffsetNanos.get() / 1_000_000;
+        }
+      };
+
   final EventLoopGroup eventLoops = NettyNetwork.createEventLoopGroup("client", 2);
   final RespServer server;
   volatile Topology topology;
@@ -67,7 +94,8 @@ final class TestServer implements AutoCloseable {
             crossSite,
             this::forwardScan,
             NO_PEERS,
-            () -> topology);
+            () -> topology,
+            clock);
     setLeaders(false, _ -> 0);
   }
 
