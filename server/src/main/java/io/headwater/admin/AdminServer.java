@@ -3,7 +3,7 @@ package io.headwater.admin;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
-import io.headwater.resp.ClientMetrics;
+import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;

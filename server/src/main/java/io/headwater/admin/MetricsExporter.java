@@ -1,8 +1,8 @@
 package io.headwater.admin;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.replication.state.ReplicationStatus.State;
-import io.headwater.resp.ClientMetrics;
 import io.headwater.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

@@ -2,7 +2,7 @@ package io.headwater.node;
 
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
-import io.headwater.resp.ClientMetrics;
+import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.runtime.BatchingScheduler;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;

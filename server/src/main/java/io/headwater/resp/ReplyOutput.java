@@ -6,12 +6,12 @@ import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
 /** Copies encoded replies to a socket, and counts the bytes not yet sent. */
-final class ReplyOutput implements ReplyWriter.Output {
+public final class ReplyOutput implements ReplyWriter.Output {
   /** Large replies are split, so that memory is released and progress is seen as they are sent. */
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /** {@code messages} tells published messages from replies. */
-  interface Listener {
+  public interface Listener {
     void onBytesQueued(long length, boolean messages);
 
     /** Also called for bytes that a close has discarded. */
@@ -28,18 +28,18 @@ final class ReplyOutput implements ReplyWriter.Output {
   /** Set by the stall check and cleared by progress. */
   private boolean stalled;
 
-  ReplyOutput(Channel channel, Listener listener) {
+  public ReplyOutput(Channel channel, Listener listener) {
     this.listener = listener;
     this.channel = channel;
   }
 
   /** Announces that replies of {@code length} bytes follow, and then {@link #flushReplies}. */
-  void startReplies(long length) {
+  public void startReplies(long length) {
     startOutput(length, false);
   }
 
   /** Like {@link #startReplies}, for published messages. */
-  void startMessages(long length) {
+  public void startMessages(long length) {
     startOutput(length, true);
   }
 
@@ -71,16 +71,16 @@ final class ReplyOutput implements ReplyWriter.Output {
     }
   }
 
-  void flushReplies() {
+  public void flushReplies() {
     channel.flush();
   }
 
-  long getUnsentBytes() {
+  public long getUnsentBytes() {
     return unsentBytes;
   }
 
   /** Returns whether replies have waited, with nothing sent, since the previous call. */
-  boolean checkStall() {
+  public boolean checkStall() {
     boolean wasStalled = stalled;
     stalled = unsentBytes > 0;
     return wasStalled;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * above a limit is rejected at the header that shows it, and its remaining bytes are skipped, so
  * the connection stays usable.
  */
-final class RequestParser {
+public final class RequestParser {
   static final int MAX_INLINE_BYTES = 64 << 10;
 
   /** {@code HELLO 3 AUTH user password SETNAME name} is the longest request without a user. */
@@ -35,7 +35,7 @@ final class RequestParser {
   private static final byte[][] NO_ARGUMENTS = {};
 
   /** The account for the arguments of an incomplete request. */
-  interface Memory {
+  public interface Memory {
     /** Charges {@code bytes} if they fit. {@code essential} bytes are needed for any progress. */
     boolean tryCharge(long bytes, boolean essential);
 
@@ -61,7 +61,7 @@ final class RequestParser {
   private boolean waitingForMemory;
   private @Nullable Arguments rejectedName;
 
-  RequestParser(ClientLimits limits, Memory memory, BooleanSupplier authenticated) {
+  public RequestParser(ClientLimits limits, Memory memory, BooleanSupplier authenticated) {
     this.limits = limits;
     this.memory = memory;
     this.authenticated = authenticated;
@@ -74,7 +74,7 @@ final class RequestParser {
    * @throws CommandException if the request exceeds a limit
    * @throws ProtocolException if the input is malformed
    */
-  @Nullable Arguments parseRequest(ByteBuf input) {
+  public @Nullable Arguments parseRequest(ByteBuf input) {
     while (argumentCount > 0 || input.isReadable()) {
       if (argumentCount == 0 && input.getByte(input.readerIndex()) != '*') {
         byte[][] inlineArguments = readInline(input);
@@ -103,25 +103,25 @@ final class RequestParser {
   }
 
   /** Returns the heap size of the request that {@link #parseRequest} returned last. */
-  long getRequestBytes() {
+  public long getRequestBytes() {
     return requestBytes;
   }
 
-  boolean isWaitingForMemory() {
+  public boolean isWaitingForMemory() {
     return waitingForMemory;
   }
 
-  boolean hasChargedMemory() {
+  public boolean hasChargedMemory() {
     return chargedBytes > 0;
   }
 
   /** Returns the command name of the last rejected request, or null if it had not arrived. */
-  @Nullable Arguments getRejectedName() {
+  public @Nullable Arguments getRejectedName() {
     return rejectedName;
   }
 
   /** Skips the rest of the current request, and returns {@code error} for convenience. */
-  CommandException rejectRequest(CommandException error) {
+  public CommandException rejectRequest(CommandException error) {
     boolean hasName = argumentIndex > 0 && arguments[0].length <= MAX_COMMAND_NAME_BYTES;
     rejectedName = hasName ? new Arguments(Arrays.copyOf(arguments, 1)) : null;
     skipping = true;

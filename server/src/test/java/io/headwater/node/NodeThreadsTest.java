@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.headwater.config.NodeConfig;
-import io.headwater.resp.ClientMetrics;
-import io.headwater.resp.SampledMetrics;
+import io.headwater.frontend.connection.ClientMetrics;
+import io.headwater.frontend.connection.SampledMetrics;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import java.nio.file.Path;
 import java.time.Duration;

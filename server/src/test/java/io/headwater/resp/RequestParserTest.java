@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.config.ClientLimits;
+import io.headwater.frontend.WireClient;
+import io.headwater.frontend.connection.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

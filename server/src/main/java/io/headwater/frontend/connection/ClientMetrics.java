@@ -1,0 +1,141 @@
+package io.headwater.frontend.connection;
+
+import io.headwater.config.ClientLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Counters and latencies of the client port. Thread-safe. */
+public final class ClientMetrics {
+  /** The interval of {@link Latencies#getRecentHistogram}. */
+  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  /** Events since the server started. */
+  public enum Counter {
+    CONNECTIONS_ACCEPTED,
+    CONNECTIONS_REJECTED,
+    /** Connections closed after {@link ClientLimits#stallTimeout}. */
+    CONNECTIONS_STALLED,
+    PROTOCOL_ERRORS,
+    COMMANDS,
+    READS,
+    WRITES,
+    ERROR_REPLIES,
+    REDIRECTS,
+    /** Commands that waited for a leader, for memory or for room in a partition's queue. */
+    HELD_COMMANDS,
+    UNKNOWN_OUTCOMES,
+    /** Commands that the source ran for this sink. */
+    FORWARDED_COMMANDS,
+    BYTES_RECEIVED,
+    BYTES_SENT
+  }
+
+  /** Microseconds from receiving a command that ran on a partition to having its result. */
+  public static final class Latencies {
+    private final List<Recorder> recorders = new ArrayList<>();
+    private final Histogram total = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram recent = new Histogram(SIGNIFICANT_DIGITS);
+
+    private Latencies() {}
+
+    /** Returns a copy of the histogram from the server's start to the last sample. */
+    public synchronized Histogram getTotalHistogram() {
+      return total.copy();
+    }
+
+    /** Returns a copy of the histogram of the last complete interval. */
+    public synchronized Histogram getRecentHistogram() {
+      return recent.copy();
+    }
+
+    /** Returns the 99th percentile of the last complete interval, or 0 if it had no command. */
+    public synchronized long getRecentP99Micros() {
+      return recent.getValueAtPercentile(99);
+    }
+
+    /** Returns a recorder for one thread, so that threads share no cache lines. */
+    public synchronized Recorder createRecorder() {
+      recorders.add(new Recorder(SIGNIFICANT_DIGITS));
+      return recorders.getLast();
+    }
+
+    private synchronized void takeSample() {
+      recent.reset();
+      recorders.forEach(recorder -> recent.add(recorder.getIntervalHistogram()));
+      total.add(recent);
+    }
+  }
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicLong memoryBytes = new AtomicLong();
+
+  /** The copies of published messages that no socket has accepted yet. */
+  private final AtomicLong unsentMessageBytes = new AtomicLong();
+
+  private final LongAdder[] counters =
+      Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
+  private final Latencies readLatencies = new Latencies();
+  private final Latencies writeLatencies = new Latencies();
+
+  @SuppressWarnings("EnumOrdinal") // An array is the cheapest map on the request path.
+  private LongAdder getAdder(Counter counter) {
+    return counters[counter.ordinal()];
+  }
+
+  public long getCount(Counter counter) {
+    return getAdder(counter).sum();
+  }
+
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Returns the bytes charged against {@link ClientLimits#totalMemoryBytes}. */
+  public long getMemoryBytes() {
+    return memoryBytes.get();
+  }
+
+  public Latencies getReadLatencies() {
+    return readLatencies;
+  }
+
+  public Latencies getWriteLatencies() {
+    return writeLatencies;
+  }
+
+  /** Returns a new account whose bytes count in {@link #getMemoryBytes}. */
+  public MemoryAccount openAccount(ClientLimits limits) {
+    return new MemoryAccount(limits, memoryBytes);
+  }
+
+  /** Returns the new number of connections. */
+  public int addConnections(int count) {
+    return connectionCount.addAndGet(count);
+  }
+
+  public long getUnsentMessageBytes() {
+    return unsentMessageBytes.get();
+  }
+
+  public void addUnsentMessageBytes(long bytes) {
+    unsentMessageBytes.addAndGet(bytes);
+  }
+
+  public void addCount(Counter counter, long amount) {
+    getAdder(counter).add(amount);
+  }
+
+  public void takeSample() {
+    readLatencies.takeSample();
+    writeLatencies.takeSample();
+  }
+}

@@ -1,0 +1,72 @@
+package io.headwater.frontend.dispatch;
+
+import io.headwater.command.Task;
+import io.headwater.config.ClientLimits;
+import io.headwater.keyspace.Failure;
+import java.time.Duration;
+import java.util.List;
+
+/** What a {@link SlotQueue} does with the tasks of a failed batch. */
+public enum RetryPolicy {
+  /** Repeats all tasks until {@code clients.hold_timeout}. */
+  RETRY,
+  /** Like {@link #RETRY}, and never at a follower. */
+  RETRY_AT_LEADER,
+  /**
+   * Repeats them for {@code clients.stall_timeout} longer, because the cause has its own timeout.
+   */
+  RETRY_LONGER,
+  /** The partition has become a sink, and writes are forwarded once the topology shows that. */
+  FORWARD,
+  /** Fails the writes, and repeats the reads that merely shared their batch. */
+  FAIL_WRITES,
+  /**
+   * Like {@link #FAIL_WRITES}, but first repeats several writes one at a time, since some may
+   * succeed.
+   */
+  ISOLATE_WRITES;
+
+  static RetryPolicy selectPolicy(Failure failure, ClientLimits limits) {
+    return switch (failure) {
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED, SOURCE_UNAVAILABLE, SINK_BEHIND -> RETRY;
+      case LOADING -> RETRY_AT_LEADER;
+      case AWAITING_SINKS -> RETRY_LONGER;
+      case READ_ONLY -> limits.forwardWrites() ? FORWARD : FAIL_WRITES;
+      case DISK_FULL -> ISOLATE_WRITES;
+      case TOO_LARGE,
+          SOURCE_UNREACHABLE,
+          SINK_FAR_BEHIND,
+          UNKNOWN_OUTCOME,
+          UNANSWERED,
+          UNREPLICATED ->
+          FAIL_WRITES;
+    };
+  }
+
+  /** Returns whether {@code task} gets the error at once. */
+  boolean failsTask(Task task) {
+    return (this == FAIL_WRITES || this == ISOLATE_WRITES) && task.isWrite();
+  }
+
+  /** Returns whether each of {@code tasks} runs again in a batch of its own. */
+  boolean isolatesTasks(List<RoutedTask> tasks) {
+    return this == ISOLATE_WRITES
+        && tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1;
+  }
+
+  /** Returns how long after its arrival a task is repeated. */
+  public Duration getTimeout(ClientLimits limits) {
+    return this == RETRY_LONGER
+        ? limits.holdTimeout().plus(limits.stallTimeout())
+        : limits.holdTimeout();
+  }
+
+  /** Returns what a task reports that was repeated after {@code failure} until its timeout. */
+  Failure getTimeoutFailure(Failure failure) {
+    return switch (this) {
+      case RETRY, RETRY_AT_LEADER, RETRY_LONGER -> failure;
+      case FORWARD -> Failure.SOURCE_UNAVAILABLE;
+      case FAIL_WRITES, ISOLATE_WRITES -> Failure.UNAVAILABLE;
+    };
+  }
+}

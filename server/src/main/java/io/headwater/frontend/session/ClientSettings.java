@@ -1,0 +1,86 @@
+package io.headwater.frontend.session;
+
+import io.headwater.frontend.topology.ClientProfile;
+import io.headwater.runtime.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The identity of a connection, and what its client has selected. Its event loop changes it, and
+ * any thread may read it.
+ */
+public final class ClientSettings {
+  private final long id;
+  private final Clock clock;
+  private final long startNanos;
+  private volatile boolean resp3;
+  private volatile boolean readOnly;
+  private volatile String name = "";
+  private volatile String libraryName = "";
+  private volatile String libraryVersion = "";
+  private volatile ClientProfile profile = ClientProfile.DEFAULT;
+
+  public ClientSettings(long id, Clock clock) {
+    this.id = id;
+    this.clock = clock;
+    startNanos = clock.getNanoTime();
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  public long getAgeSeconds() {
+    return TimeUnit.NANOSECONDS.toSeconds(clock.getNanoTime() - startNanos);
+  }
+
+  public boolean isResp3() {
+    return resp3;
+  }
+
+  public void setResp3(boolean resp3) {
+    this.resp3 = resp3;
+  }
+
+  /** Returns whether followers may serve the connection's reads. */
+  public boolean isReadOnly() {
+    return readOnly;
+  }
+
+  public void setReadOnly(boolean readOnly) {
+    this.readOnly = readOnly;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public void setName(String name) {
+    this.name = name;
+    profile = ClientProfile.detectProfile(name, libraryName);
+  }
+
+  public String getLibraryName() {
+    return libraryName;
+  }
+
+  public void setLibraryName(String libraryName) {
+    this.libraryName = libraryName;
+    profile = ClientProfile.detectProfile(name, libraryName);
+  }
+
+  public String getLibraryVersion() {
+    return libraryVersion;
+  }
+
+  public void setLibraryVersion(String libraryVersion) {
+    this.libraryVersion = libraryVersion;
+  }
+
+  public ClientProfile getProfile() {
+    return profile;
+  }
+}

@@ -1,0 +1,246 @@
+package io.headwater.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.config.ClientLimits;
+import io.headwater.frontend.connection.ClientErrors;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No request waits without a limit for an overloaded node. */
+class OverloadTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final String READ_TIMEOUT = "-" + ClientErrors.READ_TIMEOUT_ERROR;
+  private static final String WRITE_TIMEOUT = "-" + ClientErrors.WRITE_TIMEOUT_ERROR;
+
+  @AutoClose
+  private final TestServer server =
+      new TestServer(
+          new ClientLimits(
+              200, 1 << 20, 100, 50, 8 << 20, 64 << 20, TIMEOUT, TIMEOUT, false, TIMEOUT));
+
+  @Test
+  void requestsThatWaitInAPartitionTimeOutAndDoNotStart() throws IOException {
+    WireClient client = server.connectClient();
+    server.service.holding = true;
+
+    assertThat(client.callCommands("SET a " + "x".repeat(10_000), "GET b", "PING"))
+        .containsExactly(
+            "-" + ClientErrors.WRITE_TIMEOUT_ERROR, "-" + ClientErrors.READ_TIMEOUT_ERROR, "+PONG");
+    assertThat(server.metrics.getMemoryBytes()).isPositive();
+
+    server.service.holding = false;
+    server.service.heldSubmissions.forEach(server.service::completeSubmission);
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+    assertThat(client.callCommands("EXISTS a")).containsExactly(":0");
+  }
+
+  @Test
+  void writeThatCompletesAfterItsTimeoutSendsNoSecondReply() throws IOException {
+    WireClient client = server.connectClient();
+    server.service.holding = true;
+    client.sendCommands("INCR a");
+    MemoryService.Submission write = server.service.takeSubmission();
+    server.service.holding = false;
+    server.service.executeWithoutEffect(write);
+    assertThat(client.readReplies(1)).containsExactly("-" + ClientErrors.WRITE_TIMEOUT_ERROR);
+
+    write.operation().onSuccess();
+
+    assertThat(client.callCommands("SET a 5")).containsExactly("+OK");
+  }
+
+  @Test
+  void messageDoesNotOvertakeAWriteThatHasTimedOut() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
+    WireClient client = server.connectClient();
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("PUBLISH news early");
+    assertThat(client.readReplies(2)).containsExactly(WRITE_TIMEOUT, READ_TIMEOUT);
+
+    server.service.completeSubmission(write);
+
+    assertThat(client.callCommands("PUBLISH news late")).containsExactly(":1");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("late");
+  }
+
+  @Test
+  void transactionIsAnsweredWhileItsMessageWaitsForATimedOutWrite() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
+    WireClient client = server.connectClient();
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("MULTI", "SET b 1", "PUBLISH news second", "EXEC", "PING");
+    assertThat(client.readReplies(6)).startsWith(WRITE_TIMEOUT).endsWith("*[+OK, :1]", "+PONG");
+    server.connectClient().callCommand("PUBLISH news first");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("first");
+
+    server.service.completeSubmission(write);
+
+    client.callCommand("PUBLISH news third");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("second");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("third");
+    subscriber.close();
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void flushTimesOutBehindATimedOutWriteAndNeverRuns() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("SET b 1");
+    MemoryService.Submission write = holdCommand(client, "SET a 1");
+    client.sendCommands("FLUSHALL");
+    assertThat(client.readReplies(2)).containsExactly(WRITE_TIMEOUT, READ_TIMEOUT);
+
+    server.service.completeSubmission(write);
+
+    assertThat(client.callCommands("PUBLISH news 1", "EXISTS b")).containsExactly(":0", ":1");
+  }
+
+  @Test
+  void independentCommandsDoNotWaitForATimedOutWrite() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("SET b 1");
+    holdCommand(client, "SET a 1");
+    assertThat(client.readReplies(1)).containsExactly(WRITE_TIMEOUT);
+
+    assertThat(
+            client.callCommands(
+                "WAIT 1 10",
+                "BLPOP jobs 0.01",
+                "WATCH b",
+                "DBSIZE",
+                "EVAL return(7) 0",
+                "SUBSCRIBE news"))
+        .startsWith(":0", "*-1", "+OK", ":1", ":7")
+        .doesNotContain(READ_TIMEOUT);
+  }
+
+  @Test
+  void waitEndsAtItsTimeoutIfALeaderDoesNotAnswer() throws IOException {
+    server.crossSite.stalled = true;
+
+    assertThat(server.connectClient().callCommands("SET a 1", "WAIT 1 10"))
+        .containsExactly("+OK", ":0");
+  }
+
+  @Test
+  void watchTimesOutAndItsLateResultGuardsNoTransaction() throws IOException {
+    WireClient client = server.connectClient();
+    MemoryService.Submission watch = holdCommand(client, "WATCH a");
+    server.service.executeWithoutEffect(watch);
+    assertThat(client.readReplies(1)).containsExactly(READ_TIMEOUT);
+
+    watch.operation().onSuccess();
+
+    client.callCommand("GET a");
+    assertThat(client.callCommands("MULTI", "SET a 1", "EXEC", "EXISTS a")).endsWith(":0");
+  }
+
+  @Test
+  void popTimesOutInAStalledPartitionAndTakesNoElement() throws IOException {
+    WireClient client = server.connectClient();
+    client.callCommand("RPUSH a 1");
+    MemoryService.Submission pop = holdCommand(client, "BLPOP a 0");
+    assertThat(client.readReplies(1)).containsExactly(WRITE_TIMEOUT);
+    assertThat(client.callCommands("PING")).containsExactly("+PONG");
+
+    server.service.completeSubmission(pop);
+
+    assertThat(client.callCommands("LLEN a")).containsExactly(":1");
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+  }
+
+  @Test
+  void popWithoutAStallOutlastsTheRequestTimeout() throws IOException {
+    assertThat(server.connectClient().callCommands("BLPOP a 5")).containsExactly("*-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCAN 0", "DBSIZE"})
+  void scanTimesOutInAStalledPartition(String command) throws IOException {
+    WireClient client = server.connectClient();
+    server.service.holding = true;
+    assertThat(client.callCommands(command, "PING")).containsExactly(READ_TIMEOUT, "+PONG");
+
+    server.service.holding = false;
+    server.service.heldSubmissions.forEach(server.service::completeSubmission);
+
+    await().until(() -> server.metrics.getMemoryBytes() == 0);
+    assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
+  }
+
+  @Test
+  void queuedKeylessScriptTimesOutAndNeverRuns() throws IOException {
+    WireClient subscriber = server.connectClient();
+    subscriber.callCommand("SUBSCRIBE news");
+    WireClient client = server.connectClient();
+    var blocker = new Semaphore(0);
+    server.server.state.keylessScriptRunner.getExecutor().execute(blocker::acquireUninterruptibly);
+    assertThat(client.callCommands("EVAL redis.call('publish','news','early') 0"))
+        .containsExactly(READ_TIMEOUT);
+
+    blocker.release();
+
+    client.callCommand("EVAL redis.call('publish','news','late') 0");
+    assertThat(subscriber.readReplies(1).getFirst()).contains("late");
+  }
+
+  private MemoryService.Submission holdCommand(WireClient client, String command)
+      throws IOException {
+    server.service.holding = true;
+    client.sendCommands(command);
+    MemoryService.Submission submission = server.service.takeSubmission();
+    server.service.holding = false;
+    return submission;
+  }
+
+  @Test
+  void acceptsAllWaitingConnectionsInOneIteration() throws Exception {
+    int connectionCount = 100;
+    Channel listener = server.server.listener;
+    var firstIterationCount = new CompletableFuture<Integer>();
+    var counter =
+        new ChannelInboundHandlerAdapter() {
+          private int acceptedCount;
+
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            acceptedCount++;
+            context.fireChannelRead(message);
+          }
+
+          @Override
+          public void channelReadComplete(ChannelHandlerContext context) {
+            firstIterationCount.complete(acceptedCount);
+          }
+        };
+
+    // The connections fill the accept queue while the listener's event loop runs this task.
+    Callable<WireClient> connectClients =
+        () -> {
+          listener.pipeline().addFirst(counter);
+          for (int count = 1; count < connectionCount; count++) {
+            server.connectClient();
+          }
+          return server.connectClient();
+        };
+    WireClient lastClient = listener.eventLoop().submit(connectClients).get();
+
+    assertThat(lastClient.callCommands("PING")).containsExactly("+PONG");
+    assertThat(firstIterationCount.get(20, TimeUnit.SECONDS)).isEqualTo(connectionCount);
+  }
+}

@@ -1,0 +1,223 @@
+package io.headwater.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.headwater.frontend.MemoryService.Submission;
+import io.headwater.frontend.connection.ClientErrors;
+import io.headwater.frontend.connection.ClientMetrics.Counter;
+import io.headwater.keyspace.Failure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order of effects and replies, with operations that complete late, out of order or not. */
+class PipeliningTest {
+  private final TestServer server = new TestServer();
+  private final MemoryService service = server.service;
+  private WireClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    service.holding = true;
+    client = server.connectClient();
+  }
+
+  @AfterEach
+  void closeServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void runsIndependentCommandsConcurrentlyAndRepliesInOrder() throws IOException {
+    client.sendCommands("INCRBY a 1", "GET b", "PING", "INCRBY c 3");
+    Stream.generate(service::takeSubmission)
+        .limit(3)
+        .toList()
+        .reversed()
+        .forEach(service::completeSubmission);
+    assertThat(client.readReplies(4)).containsExactly(":1", "$-1", "+PONG", ":3");
+  }
+
+  @Test
+  void submitsOneBatchPerPartition() throws IOException {
+    service.holding = false;
+    client.callCommands(
+        IntStream.range(0, 50).mapToObj(index -> "GET " + index).toArray(String[]::new));
+    assertThat(service.submitCallCount).hasValue(TestServer.PARTITION_COUNT);
+  }
+
+  @Test
+  void submitsCommandsBehindAnUnfinishedWriteAsWrites() throws IOException {
+    Submission write = sendAndTake("SET a 1");
+    Submission read = sendAndTake("GET a");
+    assertThat(read.write()).isTrue();
+    List.of(write, read).forEach(service::completeSubmission);
+    assertThat(client.readReplies(2)).containsExactly("+OK", "$1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GETSET a 1", "GET a"})
+  void holdsCommandsBehindAnUnfinishedRead(String command) throws IOException {
+    Submission read = sendAndTake("GET a");
+    client.sendCommands(command, "INCR b");
+    Submission independent = service.takeSubmission();
+    assertThat(independent.operation().getKeys()).hasToString("[b]");
+    assertThat(service.heldSubmissions).isEmpty();
+    service.holding = false;
+    List.of(independent, read).forEach(service::completeSubmission);
+    assertThat(client.readReplies(3)).containsExactly("$-1", "$-1", ":1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_LEADER", "UNAVAILABLE", "OVERLOADED", "LOADING"})
+  void retriesARefusedWriteBeforeItsSuccessor(Failure failure) throws IOException {
+    Submission first = sendAndTake("APPEND a x");
+    Submission second = sendAndTake("APPEND a y");
+    service.holding = false;
+    service.executeWithoutEffect(first);
+    first.operation().onFailure(failure);
+    service.completeSubmission(second);
+    assertThat(client.readReplies(2)).containsExactly(":1", ":2");
+    assertThat(client.callCommands("GET a")).containsExactly("$xy");
+  }
+
+  @Test
+  void doesNotRetryAWriteAfterItsSuccessorTookEffect() throws IOException {
+    Submission first = sendAndTake("APPEND a x");
+    Submission second = sendAndTake("APPEND a y");
+    service.holding = false;
+    service.executeWithoutEffect(first);
+    service.completeSubmission(second);
+    first.operation().onFailure(Failure.NOT_LEADER);
+    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.ORDER_ERROR, ":1");
+    assertThat(client.callCommands("GET a")).containsExactly("$y");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNKNOWN_OUTCOME, ERR unknown outcome",
+    "DISK_FULL, ERR disk full",
+    "READ_ONLY, READONLY",
+    "TOO_LARGE, ERR write exceeds"
+  })
+  void reportsAFinalFailureForTheWriteAndRetriesTheRead(Failure failure, String error)
+      throws IOException {
+    Submission batch = sendAndTake("INCR a", "GET a");
+    service.holding = false;
+    batch.operation().onFailure(failure);
+    assertThat(client.readReply().toString()).startsWith("-" + error);
+    assertThat(client.readReplies(1)).containsExactly("$-1");
+  }
+
+  @Test
+  void runsADeleteThatSharedABatchWithAWriteToAFullDisk() throws IOException {
+    sendAndTake("SET a 1", "DEL a").operation().onFailure(Failure.DISK_FULL);
+    Submission write = service.takeSubmission();
+    service.holding = false;
+    write.operation().onFailure(Failure.DISK_FULL);
+
+    assertThat(client.readReplies(2))
+        .containsExactly("-ERR disk full: the write was refused", ":0");
+  }
+
+  @Test
+  void keepsTheOrderOfEachKeyUnderRandomRefusals() throws IOException {
+    Random random = new Random(7);
+    int[] counters = new int[5];
+    for (int round = 0; round < 20; round++) {
+      List<String> expected = new ArrayList<>();
+      long answeredCount = server.metrics.getCount(Counter.COMMANDS) + 100;
+      while (server.metrics.getCount(Counter.COMMANDS) < answeredCount) {
+        int key = random.nextInt(counters.length);
+        if (expected.size() < 100) {
+          boolean write = counters[key] == 0 || random.nextBoolean();
+          client.sendCommands((write ? "INCR " : "GET ") + key);
+          expected.add(write ? ":" + ++counters[key] : "$" + counters[key]);
+        }
+        Submission submission = random.nextInt(3) == 0 ? service.heldSubmissions.poll() : null;
+        if (submission != null && random.nextInt(8) == 0) {
+          submission.operation().onFailure(Failure.NOT_LEADER);
+        } else if (submission != null) {
+          service.completeSubmission(submission);
+        }
+      }
+      assertThat(client.readReplies(100)).as("round=%d", round).isEqualTo(expected);
+    }
+    assertThat(server.metrics.getCount(Counter.HELD_COMMANDS)).isPositive();
+  }
+
+  @Test
+  void abortsATransactionWhoseWatchedKeyAnotherClientWroteOrThatExpired() throws IOException {
+    service.holding = false;
+    client.callCommands("WATCH a");
+    server.connectClient().callCommands("SET a 1 PX 100");
+    assertThat(client.callCommands("MULTI", "SET a 2", "EXEC", "GET a", "WATCH a"))
+        .endsWith("*-1", "$1", "+OK");
+    service.timeMillis.addAndGet(100);
+    assertThat(client.callCommands("MULTI", "SET a 2", "EXEC", "GET a")).endsWith("*-1", "$-1");
+  }
+
+  @Test
+  void abortsATransactionPipelinedBehindAFailedWatch() throws IOException {
+    service.holding = false;
+    assertThat(client.callCommands("WATCH a b", "MULTI", "SET a 1", "EXEC", "GET a"))
+        .endsWith("*-1", "$-1");
+  }
+
+  @Test
+  void executesATransactionOnAnotherSlotAfterThePipelineOfAFailedWatch() throws IOException {
+    service.holding = false;
+    assertThat(client.callCommands("WATCH a b", "GET a").getFirst()).startsWith("-CROSSSLOT");
+    assertThat(client.callCommands("MULTI", "SET c 1", "EXEC", "GET c")).endsWith("$1");
+  }
+
+  @Test
+  void answersEverythingSentBeforeTheClientClosedItsOutput() throws IOException {
+    Submission write = sendAndTake("SET a 1", "DBSIZE", "GET a");
+    client.socket.shutdownOutput();
+    service.holding = false;
+    service.completeSubmission(write);
+    assertThat(client.readReplies(3)).containsExactly("+OK", ":1", "$1");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "QUIT, +OK",
+    "*x, -ERR Protocol error: invalid multibulk length",
+    "POST / HTTP/1.1, -ERR Protocol error: HTTP request on the client port"
+  })
+  void runsNothingAfterARequestThatEndsTheConnection(String line, String reply) throws IOException {
+    service.holding = false;
+    client.sendBytes("SET a 1\r\n" + line + "\r\nSET a 2\r\n");
+    assertThat(client.readReplies(2)).containsExactly("+OK", reply);
+    assertThat(client.isClosedByServer()).isTrue();
+    assertThat(server.connectClient().callCommands("GET a")).containsExactly("$1");
+  }
+
+  @Test
+  void recordsLatenciesOfReadsAndWritesSeparately() throws IOException {
+    service.holding = false;
+    client.callCommands("SET a 1", "GET a", "GET b", "PING");
+    await().until(() -> server.metrics.getReadLatencies().getTotalHistogram().getTotalCount() == 2);
+    await()
+        .until(() -> server.metrics.getWriteLatencies().getTotalHistogram().getTotalCount() == 1);
+    await().until(() -> server.metrics.getReadLatencies().getRecentP99Micros() == 0);
+  }
+
+  private Submission sendAndTake(String... commands) throws IOException {
+    client.sendCommands(commands);
+    return service.takeSubmission();
+  }
+}
