@@ -7,7 +7,6 @@ import io.headwater.config.ClientLimits;
 import io.headwater.script.Script;
 import io.headwater.script.ScriptCall;
 import io.headwater.script.ScriptEngine;
-import io.headwater.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -106,11 +105,22 @@ class ScriptTest {
             "local padding, t = ('a'):rep(2100), {} for i = 1, 20000 do"
                 + " t[i] = padding .. (10000 + i .. ''):gsub('.', '%0a') end return #t");
 
-    ExpectedFailure.assertStillFails(
-        115, "time limit", () -> assertThat(reply).isEqualTo(":20000"));
+    assertThat(reply).isEqualTo(":20000");
   }
 
-  /** A hash of every byte would read 1 GB. */
+  /**
+   * Lua compares strings by identity, so a hash that read beyond a string would separate equal
+   * ones.
+   */
+  @Test
+  void equalStringsAreIdenticalAtEveryLengthAroundTwoKibibytes() throws IOException {
+    assertThat(
+            evaluateScript(
+                "local count = 0 for length = 2030, 2080 do local text = ('a'):rep(length) if ('x' .. text .. 'y'):sub(2, -2) == text then count = count + 1 end end return count"))
+        .isEqualTo(":51");
+  }
+
+  /** The hash function reads 1 GB. */
   @Test
   void appendsToALongStringRepeatedly() throws IOException {
     assertThat(
