@@ -16,5 +16,6 @@
   In one run each on three real nodes, 2 of 8 reads caused elections before the change, and 0 of 8 after it. The work was still one task, linear in the keys.
 - **Second fix.** The keys and the slot of a request of 1 MiB or more are computed on another thread, while its connection parses nothing.
   A request above the key limit of a write keeps its duplicates, since it runs on the read pool anyway.
+- **Limits.** A blocking pop or a subscription registers each key on the event loop, which took 1.8 s and 0.4 s for a million. Both now take at most 20,000.
 - **Tests.** `ManyKeysTest`; `RequestBatchTest.distinctKeysNeedNoHashSetEntryPerKey` measured 57 allocated bytes per key without the filter, and permits 24.
 - **Cost.** Two more passes over a batch's keys.

@@ -34,6 +34,14 @@ class ManyKeysTest {
   }
 
   @Test
+  void commandsThatRegisterEachKeyOnTheEventLoopAreLimited() throws IOException {
+    assertThat(server.connectClient().callCommands("BLPOP " + KEYS + " 0.01", "SUBSCRIBE " + KEYS))
+        .containsExactly(
+            "-ERR blocking command of 50000 keys exceeds the limit of 20000 keys",
+            "-ERR request of 50000 names exceeds the limit of 20000 names");
+  }
+
+  @Test
   void invalidKeysGetTheUsualErrors() throws IOException {
     var replies =
         server

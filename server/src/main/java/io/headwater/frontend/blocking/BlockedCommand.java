@@ -15,6 +15,7 @@ import io.headwater.frontend.dispatch.NodeServices;
 import io.headwater.frontend.dispatch.RoutedTask;
 import io.headwater.frontend.session.Session;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import java.time.Duration;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class BlockedCommand implements Connection.CloseListener {
   private static final long MIN_POLL_MILLIS = 10;
   private static final long MAX_POLL_MILLIS = 500;
+
+  /** The event loop registers each awaited key. A million would block it for over a second. */
+  private static final int MAX_KEY_COUNT = KeyValueService.MAX_OPERATION_KEYS;
 
   /** Each attempt rewrites its record. This bounds the sum for one key's attempts in progress. */
   private static final int MAX_ATTEMPTED_BYTES = 32 << 20;
@@ -168,6 +172,11 @@ public final class BlockedCommand implements Connection.CloseListener {
       // The attempt reports the invalid key count.
       session.submitTask(request, attempt);
       return;
+    }
+    if (attempt.getKeys().size() > MAX_KEY_COUNT) {
+      throw new CommandException(
+          "ERR blocking command of %d keys exceeds the limit of %d keys"
+              .formatted(attempt.getKeys().size(), MAX_KEY_COUNT));
     }
     Connection connection = session.getConnection();
     var command = new BlockedCommand(session, node, waiters, request, handler, attempt);

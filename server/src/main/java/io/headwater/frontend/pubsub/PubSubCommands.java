@@ -12,6 +12,7 @@ import io.headwater.frontend.connection.Connection;
 import io.headwater.frontend.connection.Request;
 import io.headwater.frontend.session.ServerCommands;
 import io.headwater.frontend.session.Session;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.Key;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,9 @@ import java.util.regex.Pattern;
 public final class PubSubCommands {
   private static final Pattern SUBSCRIBER_COMMANDS =
       Pattern.compile("[ps]?(un)?subscribe|ping|quit|reset");
+
+  /** Bounds the time for which one command occupies an event loop. */
+  private static final int MAX_NAME_COUNT = KeyValueService.MAX_OPERATION_KEYS;
 
   private PubSubCommands() {}
 
@@ -83,6 +87,12 @@ public final class PubSubCommands {
   }
 
   private static List<Key> parseNames(SubscriptionKind kind, Arguments arguments) {
+    int nameCount = arguments.getCount() - 1;
+    if (nameCount > MAX_NAME_COUNT) {
+      throw new CommandException(
+          "ERR request of %d names exceeds the limit of %d names"
+              .formatted(nameCount, MAX_NAME_COUNT));
+    }
     List<Key> names = arguments.getRemaining(1).stream().map(Publication::parseChannel).toList();
     switch (kind) {
       case CHANNEL -> {}
