@@ -6,9 +6,9 @@ import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.Address;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
+import io.headwater.frontend.RespServer;
+import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.raft.RaftConfig;
-import io.headwater.resp.ClientMetrics;
-import io.headwater.resp.RespServer;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
@@ -98,7 +98,8 @@ public final class Node implements AutoCloseable {
             started.getCrossSiteService(),
             started.createScanForwarder(),
             started.getPeerNetwork(),
-            started::getTopology);
+            started::getTopology,
+            resources.logEnvironment().clock());
     stopSteps.push(clientServer::close);
     stopSteps.push(
         new AdminServer(
