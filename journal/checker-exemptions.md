@@ -2,7 +2,7 @@
 
 With adoption, nearly every checker had an exemption for one of its rules, and most of those hid a known bug. All of them
 are deleted. This page lists what is left. Each exemption is either in the invariants table of `model/README.md`, marked
-*model*, or has its proof here. Class names are those of `server/src/test/java/io/headwater/simulation/sites`.
+*model*, or has its proof here. A second engineer checked the proofs, and narrowed row 7. Class names are those of `server/src/test/java/io/headwater/simulation/sites`.
 
 ## How the checkers see a state
 
@@ -40,9 +40,10 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
 | 6 | | All keys at the start of a `sink reset`, or at the admission that it approves | *Model.* Likewise. |
-| 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, in a run with either event | *Model.* The site cannot know what it has shown, and the operator has chosen its data. |
+| 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, and the run has `quorumOverridden`, or a restore beside another emptied site | *Model.* The site cannot know what it has shown, and the operator has chosen its data. With a majority of intact voters nothing is exempt. |
+| 7a | | What a site showed before it lost its disks, if it is admitted after the disks of a source were rolled back | The source writes 8, and only this sink shows it. The source returns to 5, and the sink is emptied. All disks now equal those of a run without that write, in which the sink must be admitted with 5. |
 | 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. |
-| 9 | | A state on another branch, if that branch has had the record that the site last held, or an equal absence | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. |
+| 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
 | 11 | | The list of a site that has lost its disks, and what a `sink reset` replaces | *Model.* The list was on those disks, and a reset is defined to list nothing. |
 | 12 | | A lost delete of which the site has no tombstone, if tombstones exceeded their bound or the run had either event | Deletes are unbounded and `replication.tombstone_max_bytes` is not, so some must be forgotten. Below the bound, a tombstone is purged only once all members have it, and then only those events can lose it. The key is still quarantined if it was shown (row 1), and lies in the window. |

@@ -30,7 +30,7 @@ final class AvailableSource {
     long nowNanos = deployment.simulator.getNanoTime();
     // A source on older disks stops once a sink contradicts it.
     if (!log.isSource()
-        || (log.site.rollbackNanos >= 0 && log.state.isLearner())
+        || (log.site.rollbackNanos >= 0 && !log.state.isServing())
         || log.site.activeFaultCount > 0
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())

@@ -121,7 +121,8 @@ final class CommitHistory {
   /**
    * Exempts what {@code site} has served of {@code key} so far from promise 3. The callers are
    * {@code lost-writes discard} of that quarantined key, {@code sink reset} of the site, a rollback
-   * of all its disks, and the cases of {@link #recordUncertainRefill}.
+   * of all its disks, and the two cases of an emptied site in {@link #recordFork} and {@link
+   * #recordState}.
    */
   private void forgetShownWrites(Site site, KeyHistory key) {
     KeyHistory.Timeline timeline = key.getTimeline(site);
@@ -166,16 +167,17 @@ final class CommitHistory {
   void recordFork(PartitionHistory partition, EpochHistory epoch) {
     log.countEvent("forks");
     PromotionKeepsShownWrites.checkFork(this, partition, epoch);
-    recordUncertainRefill(epoch.source);
-  }
-
-  /**
-   * A site that has lost its disks, and becomes the source without an admission, cannot know what
-   * it has served. That needs a restore or a forced promotion.
-   */
-  private void recordUncertainRefill(PartitionLog source) {
-    if (source.dataLossNanos >= 0 && !source.hasData && mayDiverge()) {
-      partitions.get(source.partition).keys.forEach(key -> forgetShownWrites(source.site, key));
+    // An emptied site that becomes the source without an admission cannot know what it has served.
+    // A majority of intact voters has all of that.
+    Site site = epoch.source.site;
+    boolean otherSiteEmptied =
+        partition.logs.stream()
+            .anyMatch(
+                other -> !other.site.equals(site) && (other.dataLossNanos >= 0 || !other.hasData));
+    if (site.dataLossNanos >= 0
+        && !epoch.source.hasData
+        && (quorumOverridden || (sourceRestored && otherSiteEmptied))) {
+      partition.keys.forEach(key -> forgetShownWrites(site, key));
     }
   }
 
@@ -196,6 +198,14 @@ final class CommitHistory {
       partitionLog.resetInProgress = true;
       partitions.get(partitionLog.partition).keys.stream()
           .forEach(key -> forgetShownWrites(partitionLog.site, key));
+    }
+    // A source on older disks has forgotten what it needs to know to admit an emptied site.
+    PartitionHistory partition = partitions.get(partitionLog.partition);
+    if (startsServing
+        && !partitionLog.hasData
+        && partition.epochs.values().stream()
+            .anyMatch(epoch -> epoch.source.site.rollbackNanos >= 0)) {
+      partition.keys.forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
     if (startsServing) {
       partitionLog.resetRequested = false;

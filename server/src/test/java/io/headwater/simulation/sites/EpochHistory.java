@@ -35,13 +35,18 @@ final class EpochHistory {
 
   private final Map<KeyHistory, SourceWrite> lastWrites = new HashMap<>();
 
-  EpochHistory(PartitionLog source, long epoch, long forkNanos, EpochHistory raisedEpoch) {
+  EpochHistory(
+      PartitionLog source,
+      long epoch,
+      long forkNanos,
+      EpochHistory raisedEpoch,
+      EpochHistory rolledBackBranch) {
     this.raisedEpoch = raisedEpoch;
     this.source = source;
     this.epoch = epoch;
     this.forkNanos = forkNanos;
     forks = new Position[Key.SLOT_GROUP_COUNT];
-    rolledBackBranch = null;
+    this.rolledBackBranch = rolledBackBranch;
   }
 
   /** Creates the branch of a source on older disks, which reuses the later sequence numbers. */

@@ -59,13 +59,13 @@ final class RecoveryRunbook {
     Site source = findSource(statuses);
     if (source != null) {
       deployment.getOtherSites(source).forEach(sink -> recoverSink(source, sink, statuses));
-    } else {
-      for (Site site : statuses.keySet()) {
-        WaitCause waiting = findMissingSource(statuses.get(site));
-        if (isDue(site, site, waiting)) {
-          promoteAnySite(waiting);
-          break;
-        }
+    }
+    for (Site site : statuses.keySet()) {
+      // A site outside the deployment of a promoted, removed site can still lack a source.
+      WaitCause waiting = findMissingSource(statuses.get(site));
+      if ((source == null || isRevocable(statuses.get(source))) && isDue(site, site, waiting)) {
+        promoteAnySite(waiting);
+        break;
       }
     }
     requestStartNanos.keySet().retainAll(currentRequests);
@@ -129,6 +129,11 @@ final class RecoveryRunbook {
       runForcibly(force -> operator.addSink(source, sink, force));
     } else if (report.progress().state() == ReplicationStatus.State.PAUSED) {
       operator.resumeSink(source, sink);
+    } else if (isDue(sink, source, findUnlistedSource(report))) {
+      // A site that has removed the source refuses its connections.
+      requireCause(hasMembershipChange(), "sink add", report.progress().cause());
+      var _ = operator.awaitResult(operator.addSink(sink, source, /* force= */ false));
+      var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
     } else if (isDue(source, sink, report.waiting())) {
       String cause = report.waiting().cause();
       switch (report.waiting().requiredCommand()) {
@@ -147,6 +152,13 @@ final class RecoveryRunbook {
         case PROMOTE -> promoteAnySite(report.waiting());
       }
     }
+  }
+
+  private static WaitCause findUnlistedSource(SiteStatus.Sink report) {
+    String cause = report.progress().cause();
+    return cause.contains("does not list")
+        ? new WaitCause(cause, WaitCause.Command.SINK_ADD_FORCE)
+        : null;
   }
 
   private interface ForcibleCommand {

@@ -6,6 +6,8 @@ import io.headwater.simulation.sites.CommitHistory.KeyChange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Adds the forks and the writes in one batch of a replica to a {@link PartitionHistory}. */
 final class SourceRecorder {
@@ -41,18 +43,17 @@ final class SourceRecorder {
 
   void recordBatch() {
     if (before.getRole() == PartitionRole.SOURCE) {
-      enterEpoch(before.getPosition().epoch());
+      currentEpoch = partition.epochs.get(before.getPosition().epoch());
       currentSequence = before.getPosition().sequence();
     }
-    boolean endsAsSource = after.getRole() == PartitionRole.SOURCE;
+
     for (KeyChange change : changes) {
       if (change.next() == null) {
         continue;
       }
       Version version = change.next().metadata().version();
       // A source applies its epoch before any other site can, so only it applies an unknown one.
-      if (!partition.epochs.containsKey(version.epoch())
-          || (endsAsSource && version.epoch() == after.getPosition().epoch())) {
+      if (!partition.epochs.containsKey(version.epoch()) || endsAsSourceOf(version.epoch())) {
         enterEpoch(version.epoch());
       }
       if (currentEpoch != null
@@ -61,33 +62,54 @@ final class SourceRecorder {
         recordWrite(change, version);
       }
     }
-    if (endsAsSource) {
+    if (after.getRole() == PartitionRole.SOURCE) {
       enterEpoch(after.getPosition().epoch());
       skipThrough(after.getPosition().sequence());
       currentEpoch.sourceDataLost = false;
     }
   }
 
+  private boolean endsAsSourceOf(long epoch) {
+    return after.getRole() == PartitionRole.SOURCE && after.getPosition().epoch() == epoch;
+  }
+
   private void enterEpoch(long epoch) {
-    if (currentEpoch == null || currentEpoch.epoch != epoch) {
-      currentEpoch =
-          partition.epochs.containsKey(epoch) ? partition.epochs.get(epoch) : fork(epoch);
-      currentSequence = 0;
-      if (!currentEpoch.source.equals(log)) {
-        reportViolation("is the source of an epoch of " + currentEpoch.source.site);
-      }
+    if (currentEpoch != null && currentEpoch.epoch == epoch) {
+      return;
     }
+    EpochHistory known = partition.epochs.get(epoch);
+    if (known != null && !known.source.equals(log)) {
+      reportViolation("is the source of an epoch of " + known.source.site);
+    }
+    // A source on older disks can start the same epoch again, at another position.
+    boolean forks =
+        known == null || (known.forkNanos <= log.site.rollbackNanos && !hasSameForks(known));
+    currentEpoch = forks ? forkEpoch(epoch) : known;
+    currentSequence = 0;
+  }
+
+  private boolean hasSameForks(EpochHistory known) {
+    return partition.keysByGroup.keySet().stream()
+        .allMatch(
+            group -> {
+              EpochHistory.Position fork = known.forks[group];
+              return Objects.equals(
+                  after.findForkPosition(known.epoch, group),
+                  fork == null ? null : new Version(fork.history().epoch, fork.sequence()));
+            });
   }
 
   /** {@link ExactGroups} verifies the stored fork positions by the records that follow them. */
-  private EpochHistory fork(long epoch) {
-    var created = new EpochHistory(log, epoch, history.log.getNanoTime(), currentEpoch);
+  private EpochHistory forkEpoch(long epoch) {
+    var created =
+        new EpochHistory(
+            log, epoch, history.log.getNanoTime(), currentEpoch, partition.epochs.get(epoch));
     for (int group : partition.keysByGroup.keySet()) {
       Version fork = after.findForkPosition(epoch, group);
       if (fork != null) {
         if (!partition.epochs.containsKey(fork.epoch())) {
           // The batch also holds the start of that epoch, which has no write.
-          var _ = fork(fork.epoch());
+          var _ = forkEpoch(fork.epoch());
         }
         created.forks[group] = partition.findPosition(group, fork, this::findInheritedRecord);
       }
@@ -103,16 +125,20 @@ final class SourceRecorder {
   }
 
   private void recordWrite(KeyChange change, Version version) {
-    skipThrough(version.sequence() - 1);
     KeyHistory key = history.getKey(change.key());
     byte[] record = change.next().record();
-    Map.Entry<Long, SourceWrite> known =
-        currentEpoch.writesBySequence.ceilingEntry(version.sequence());
-    if (known != null
-        && known.getKey() == version.sequence()
-        && known.getValue().key.equals(key)
-        && Arrays.equals(known.getValue().record, record)) {
+    Predicate<SourceWrite> isSameWrite =
+        write ->
+            write.version.equals(version)
+                && write.key.equals(key)
+                && Arrays.equals(write.record, record);
+    Map.Entry<Long, SourceWrite> known = currentEpoch.writesBySequence.higherEntry(currentSequence);
+    if (known != null && isSameWrite.test(known.getValue())) {
       currentSequence = version.sequence();
+      return;
+    }
+    // A repair can bring back what a source had written before its disks were rolled back.
+    if (!endsAsSourceOf(version.epoch()) && key.writes.stream().anyMatch(isSameWrite)) {
       return;
     }
     if (known != null) {
