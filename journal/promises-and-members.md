@@ -44,3 +44,14 @@ metadata document (`PromiseRules`, `SourceRules`), and each step is a compare-an
 ## Costs
 
 A promotion of an isolated sink of three now needs `--force`, and a forced one replaces a working source. A switchover needs a majority of the sites.
+
+The promises add about one round trip to each change of source. These are milliseconds of simulated time for three seeds, with three nodes and two partitions per site, and round trips
+of 80 ms to the new source, 150 ms to the other sink and 100 ms between the sinks:
+
+| Time without a site that accepts writes | Claims (0.3.0) | Promises |
+|---|---|---|
+| `switchover` | 440 to 500 | 640 to 760 |
+| `promote` beside a reachable source | 580 | 700 to 880 |
+| `promote` after the source's connections were reset, from the command on | 820 to 860 | 1,340 to 1,380 |
+
+A drained source could send its partitions' answers with its promise, which would save the round trip. That was not tried.

@@ -106,7 +106,11 @@ final class PacketDispatcher {
         && announce.rootEpoch() == state.history.getRootEpoch()
         && announce.epoch() > state.epoch
         && context.getDirective().isMember(remoteSite)) {
-      if (role.get() instanceof SourceRole source) {
+      // The site ignores the epoch of a removed site, so waiting for its decision would not end.
+      boolean acceptable =
+          context.getDirective().isMember(announce.sourceSite())
+              || announce.sourceSite().equals(context.getConfig().siteName());
+      if (acceptable && role.get() instanceof SourceRole source) {
         source.recordHigherEpoch();
       }
       reportEpoch(announce.epoch(), announce.sourceSite());

@@ -28,7 +28,7 @@ public record PromiseRules(String localSite) {
         document.membership().isMember(sourceSite)
             && (document.epoch() == Epochs.NONE
                 || !namesLostIncarnation(document, epoch, sourceSite));
-    return accepted && !document.epochs().isWithdrawn(epoch)
+    return epoch > document.epoch() && accepted && !document.epochs().isWithdrawn(epoch)
         ? followEpoch(document, EpochRecord.create(epoch, sourceSite, 0, /* forced= */ false))
         : document;
   }

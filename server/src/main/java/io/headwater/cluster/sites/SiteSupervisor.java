@@ -26,6 +26,9 @@ public final class SiteSupervisor {
   /** The time in which reachable sites report to a new coordinator. */
   private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
 
+  /** Partitions repeat an epoch. One that the site ignores must not take effect much later. */
+  private static final Duration OBSERVATION_LIFETIME = Duration.ofSeconds(2);
+
   private static final Duration RESUMPTION_INTERVAL = Duration.ofSeconds(1);
 
   private final SiteContext context;
@@ -42,6 +45,7 @@ public final class SiteSupervisor {
   private long reportDeadlineNanos;
   private long observedEpoch = Epochs.NONE;
   private String observedSource = "";
+  private long observationExpiryNanos;
 
   public SiteSupervisor(SiteContext context, LocalNode node) {
     this.context = context;
@@ -70,7 +74,8 @@ public final class SiteSupervisor {
 
   /** Notes a higher epoch that a partition of this node has heard of from a member. */
   public void observeEpoch(long epoch, String sourceSite) {
-    if (epoch > observedEpoch || context.getDocument().epochs().isWithdrawn(observedEpoch)) {
+    if (epoch > observedEpoch) {
+      observationExpiryNanos = context.control().computeDeadline(OBSERVATION_LIFETIME);
       observedEpoch = epoch;
       observedSource = sourceSite;
     }
@@ -92,6 +97,9 @@ public final class SiteSupervisor {
    */
   public void handleTick(Supplier<CompletableFuture<?>> resumeSource) {
     gossip.expireReports();
+    if (context.control().hasPassed(observationExpiryNanos)) {
+      observedEpoch = Epochs.NONE;
+    }
     if (!context.isCoordinator()) {
       partitions = null;
       reportDeadlineNanos = context.control().computeDeadline(REPORT_DELAY);

@@ -119,6 +119,30 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void resetSinkIsAdmittedWhileTheOtherIsCutOff() {
+    sites.isolateSite(sites.siteB);
+    Operator operator = sites.deployment.operator;
+
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntil(() -> !sites.getStatus(sites.siteC).voter());
+
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
+  }
+
+  @Test
+  void resetSinkIsAdmittedByTheNextSource() {
+    Operator operator = sites.deployment.operator;
+    sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntil(() -> !sites.getStatus(sites.siteC).voter());
+    sites.switchSource(sites.siteA, sites.siteB);
+
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
+
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
+  }
+
+  @Test
   void failoverBesideALearnerNeedsForce() {
     sites.wipeSite(sites.siteC);
     sites.isolateSite(sites.siteA);

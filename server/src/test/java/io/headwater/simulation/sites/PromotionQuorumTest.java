@@ -6,6 +6,7 @@ import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.record.Epochs;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
@@ -228,6 +229,58 @@ final class PromotionQuorumTest {
     sites.writeKey(sites.siteA, sites.getKey(0));
     sites.checkConvergence();
     assertThat(sites.getStatus(sites.siteA).role()).isEqualTo(SiteStatus.Role.SOURCE);
+  }
+
+  @Test
+  void restartedSourceAcceptsWritesWhileASinkFollowsARemovedSite() {
+    startSites(PARAMETERS.withSiteCount(5));
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteB);
+    sites.isolateSite(sites.siteC);
+    sites.deployment.history.quorumOverridden = true;
+    sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    sites.forcePromotion(sites.siteC, 0);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.deployment.cutLink(sites.siteB, sites.siteC);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(10);
+    sites.deployment.startNodes();
+
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteB).waiting().requiredCommand())
+        .isEqualTo(WaitCause.Command.SINK_ADD_FORCE);
+  }
+
+  @Test
+  void needlessForceLetsAnEmptiedSourceRejoinWithoutAReset() {
+    startSites(PARAMETERS);
+    int write = sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(1);
+    sites.wipeSite(sites.siteA);
+    sites.isolateSite(sites.siteA);
+
+    sites.forcePromotion(sites.siteB, 0);
+    sites.deployment.network.healAll();
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
+  void otherSinkIsPromotedAlthoughTheTargetOfALostSourceIsStillACandidate() {
+    for (long seed = 1; seed <= 4; seed++) {
+      sites = new ScriptedSites(seed, PARAMETERS).startNodes();
+      sites.deployment.setLatency(sites.siteA, sites.siteB, 300);
+      var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
+      sites.waitUntil(() -> sites.getStatus(sites.siteB).waiting() != null);
+      sites.siteA.nodes.forEach(SiteNode::losePower);
+
+      sites.promoteSite(sites.siteC, 0);
+
+      sites.checkConvergence();
+    }
   }
 
   @Test
