@@ -43,10 +43,13 @@ class RestoreBesideFormerSourceTest {
       sites.deployment.startNode("a-1");
       sites.waitUntilStreaming("b");
       assertThat(sites.listLostKeys("a")).containsExactly("deleted", "unreplicated", "updated");
-      sites.applyWrites(WriteSelection.DEFAULT, /* overwrite= */ false);
+      // The source had purged the tombstone, so it cannot rule out further deletes.
+      sites.applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
     } else {
       sites.deployment.startNode("a-1");
-      sites.promoteRestoredSite("b");
+      sites.runForSeconds(5);
+      // No surviving site has heard of the epoch that replaced site a.
+      sites.runPromotion("b", PromotionOptions.createRestore(0, /* force= */ true, List.of()));
     }
     sites.waitUntilStreaming("b");
 
@@ -127,7 +130,11 @@ class RestoreBesideFormerSourceTest {
     }
     sites.runForSeconds(5);
     sites.deployment.crashNode(TakeoverScript.getNode(formerSource));
-    sites.restoreSource(restoredSite, backup, formerSource);
+    sites.loadSource(restoredSite, backup);
+    sites.runPromotion(
+        restoredSite,
+        PromotionOptions.createRestore(
+            promotesSink ? 2 : 0, /* force= */ false, List.of(formerSource)));
     assertThat(sites.runTransaction(restoredSite, "PERSIST item")).isEqualTo(":1");
     sites.cutSites(formerSource);
     sites.deployment.startNode(TakeoverScript.getNode(formerSource));
@@ -138,7 +145,9 @@ class RestoreBesideFormerSourceTest {
     sites.waitUntilStreaming(restoredSite);
 
     assertThat(sites.readKeys(restoredSite, "item")).containsExactly("1");
-    assertThat(sites.listLostKeys(formerSource)).containsExactly("item");
+    // Without its tombstone, the expiry is no known write.
+    assertThat(sites.listLostKeys(formerSource))
+        .isEqualTo(settings.isEmpty() ? List.of("item") : List.of());
   }
 
   @Test
@@ -153,12 +162,8 @@ class RestoreBesideFormerSourceTest {
     sites.runForSeconds(5);
     List.of("a-1", "c-1").forEach(sites.deployment::crashNode);
     sites.loadSource("b", backup);
-    sites.deployment.awaitResult(
-        sites
-            .deployment
-            .getOperations("b-1")
-            .runPromotion(
-                PromotionOptions.createRestore(2, /* force= */ false, List.of("a", "c"))));
+    sites.runPromotion(
+        "b", PromotionOptions.createRestore(2, /* force= */ false, List.of("a", "c")));
     assertThat(sites.runTransaction("b", "EXPIRE deleted 9000")).isEqualTo(":1");
 
     sites.deployment.startNode("a-1");
@@ -223,10 +228,11 @@ class RestoreBesideFormerSourceTest {
     sites.writeKeys("a", "unreplicated=new");
     sites.promoteIsolatedSite("b");
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
+    sites.runForSeconds(1);
     long epoch = sites.getReplica("b").getAppliedState().position().epoch();
     sites.deployment.network.healAll();
     sites.deployment.simulator.runUntil(
-        () -> sites.getReplica("a").getAppliedState().position().epoch() == epoch,
+        () -> sites.getReplica("a").getAppliedState().position().epoch() >= epoch,
         CoreDeployment.TIMEOUT);
 
     sites.restoreSource("b", backup);
@@ -250,11 +256,7 @@ class RestoreBesideFormerSourceTest {
     sites.deployment.crashNode("c-1");
 
     sites.loadSource("a", backup);
-    sites.deployment.awaitResult(
-        sites
-            .deployment
-            .getOperations("a-1")
-            .runPromotion(PromotionOptions.createRestore(2, /* force= */ false, List.of("c"))));
+    sites.runPromotion("a", PromotionOptions.createRestore(2, /* force= */ false, List.of("c")));
     sites.deployment.startNode("c-1");
     sites.waitUntilStreaming("a");
 
@@ -265,20 +267,19 @@ class RestoreBesideFormerSourceTest {
   @Test
   void copiesWholeTransactionsFromASinkInItsFirstFullsync() {
     TakeoverScript sites = startTwoSites();
-    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "{key" + index + "}").toList();
-    keys.forEach(key -> sites.writeKeys("a", key + "=old"));
+    List<String> keys = IntStream.range(0, 3500).mapToObj(index -> "{key" + index + "}").toList();
+    sites.writeRandomValues("a", keys, 3);
     Backup backup = sites.createBackup("a");
     var random = new Random(1);
     for (String key : keys) {
-      byte[] value = new byte[20 << 10];
+      byte[] value = new byte[500];
       random.nextBytes(value);
       sites.writeKeys("a", key + "=" + HexFormat.of().formatHex(value), key + "partner=new");
     }
     sites.deployment.wipeNode("b-1");
     sites.deployment.simulator.runUntil(
         () ->
-            sites.deployment.getCore("b-1").findPartition(0) != null
-                && !listCompleteKeys(sites, keys).isEmpty(),
+            sites.deployment.getCore("b-1").findPartition(0) != null && sites.isPartlyRepaired("b"),
         CoreDeployment.TIMEOUT);
     sites.deployment.crashNode("a-1");
     sites.cutSites("a");
@@ -291,8 +292,7 @@ class RestoreBesideFormerSourceTest {
 
     for (String key : keys) {
       List<String> values = sites.readKeys("b", key, key + "partner");
-      assertThat(values.getFirst().length())
-          .isEqualTo(receivedKeys.contains(key) ? 40 << 10 : "old".length());
+      assertThat(values.getFirst().length() == 1000).as(key).isEqualTo(receivedKeys.contains(key));
       assertThat(values.getLast()).isEqualTo(receivedKeys.contains(key) ? "new" : ABSENT);
     }
   }
@@ -310,7 +310,10 @@ class RestoreBesideFormerSourceTest {
     var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
     sites.deployment.awaitResult(
         sites.deployment.getOperations("b-1").getMembership().addSink("c", List.of(address)));
-    sites.healLinks("b");
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").resetSink("c", true, false));
+    sites.waitUntilStreaming("b");
     sites.cutSites("a");
     sites.writeKeys("b", "key=new");
     sites.runForSeconds(5);

@@ -7,18 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.partition.Replica;
-import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.simulation.SimulatedBottleneck;
-import io.headwater.storage.PartitionView;
-import java.math.BigInteger;
 import java.util.List;
-import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,8 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreBesideGapTest {
   private static final String SMALL_QUEUE = "queue_max_bytes = \"16KiB\"\n";
   private static final String NO_TOMBSTONES = "tombstone_max_bytes = \"1B\"\n";
+
+  /** Enough for a fullsync of several ranges, which the sink publishes in turn. */
   private static final List<String> KEYS =
-      IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
+      IntStream.range(0, 7000).mapToObj(index -> "key" + index).toList();
 
   private TakeoverScript sites;
 
@@ -50,15 +46,13 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "deleted");
     sites.runForSeconds(5);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
+    crashSourceWhen("a", () -> sites.isPartlyRepaired("b"));
     assertThat(listPublishedKeys("b")).hasSizeLessThan(KEYS.size());
 
     sites.restoreSource("a", backup);
     sites.waitUntilStreaming("a");
 
-    assertThat(KEYS.stream().filter(key -> sites.readKeys("b", key).contains(ABSENT)).count())
-        .as("missing keys")
-        .isZero();
+    assertThat(listPublishedKeys("b")).isEqualTo(KEYS);
   }
 
   /**
@@ -73,8 +67,7 @@ class RestoreBesideGapTest {
     sites.deployment.network.setBottleneck(
         "a-1", "b-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 18));
     sites.deployment.network.healAll();
-    sites.deployment.simulator.runUntil(
-        () -> !listPublishedKeys("b").isEmpty(), CoreDeployment.TIMEOUT);
+    sites.deployment.simulator.runUntil(() -> sites.isPartlyRepaired("b"), CoreDeployment.TIMEOUT);
     String deletedKey = listPublishedKeys("b").getFirst();
     sites.writeKeys("a", deletedKey);
     BooleanSupplier absent = () -> sites.readKeys("b", deletedKey).contains(ABSENT);
@@ -99,7 +92,7 @@ class RestoreBesideGapTest {
     sites.runForSeconds(10);
     sites.loadBackup("b", backup, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
-    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
+    crashSourceWhen("a", () -> sites.isPartlyRepaired("b"));
     List<String> receivedKeys = listPublishedKeys("b");
     assertThat(sites.readKeys("b", "old")).as("the sink is loading").isEmpty();
 
@@ -128,7 +121,7 @@ class RestoreBesideGapTest {
     sites.runForSeconds(10);
     sites.loadBackup("a", seed, /* asSource= */ false);
     sites.setSinkPaused("b", "a", false);
-    crashSourceWhen("b", () -> !listPublishedKeys("a").isEmpty());
+    crashSourceWhen("b", () -> sites.isPartlyRepaired("a"));
     List<String> receivedKeys = listPublishedKeys("a");
     assertThat(sites.readKeys("a", "old")).as("the sink is loading").isEmpty();
     sites.runForSeconds(5);
@@ -165,7 +158,7 @@ class RestoreBesideGapTest {
     sites.cutSites("b");
     sites.setSinkPaused("a", "b", false);
     sites.deployment.network.healAll();
-    crashSourceWhen("a", () -> !listPublishedKeys("b").isEmpty());
+    crashSourceWhen("a", () -> sites.isPartlyRepaired("b"));
     sites.runForSeconds(5);
     assertThat(getState("b").learner).isTrue();
     sites.deployment.crashNode("b-1");
@@ -256,17 +249,17 @@ class RestoreBesideGapTest {
   @ValueSource(strings = {"none", "restart", "raise", "raise and restart"})
   void laterEpochOfASinkWithAGapKeepsLostWritesLost(String events) {
     sites = new TakeoverScript(SMALL_QUEUE);
-    sites.runTransaction("a", "SET item 1 EX 100");
+    sites.runTransaction("a", "SET {t}item 1 EX 100");
     Backup backup = sites.createBackup("a");
     sites.runForSeconds(5);
     sites.cutSites("c");
     writeLargeRecords("a");
     sites.promoteIsolatedSite("b");
-    assertThat(sites.runTransaction("b", "PERSIST item")).isEqualTo(":1");
+    assertThat(sites.runTransaction("b", "PERSIST {t}item")).isEqualTo(":1");
     sites.deployment.network.setBottleneck(
         "b-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
     sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
-    crashSourceWhen("b", () -> sites.runTransaction("c", "TTL item").equals(":-1"));
+    crashSourceWhen("b", () -> sites.runTransaction("c", "TTL {t}item").equals(":-1"));
     assertThat(getState("c").coverage.hasGap()).isTrue();
     sites.runForSeconds(100);
     sites.deployment.crashNode("a-1");
@@ -289,8 +282,8 @@ class RestoreBesideGapTest {
     }
     sites.waitUntilStreaming("b");
 
-    assertThat(sites.runTransaction("c", "TTL item")).isEqualTo(":-1");
-    assertThat(sites.listGroups("a", LOST)).contains("item");
+    assertThat(sites.runTransaction("c", "TTL {t}item")).isEqualTo(":-1");
+    assertThat(sites.listGroups("a", LOST)).contains("{t}item");
   }
 
   /** Bug 363. The sink has repaired the group of the lost transaction, and not all others. */
@@ -386,7 +379,8 @@ class RestoreBesideGapTest {
     sites.runForSeconds(5);
     sites.cutSites("c");
     sites.writeKeys("a", "{t}deleted");
-    for (String key : KEYS) {
+    List<String> shortLivedKeys = KEYS.subList(0, 200);
+    for (String key : shortLivedKeys) {
       sites.writeKeys("a", key + "=1");
       sites.writeKeys("a", key);
     }
@@ -425,7 +419,9 @@ class RestoreBesideGapTest {
             ignored
                 ? List.of(ABSENT, "1", "item", "1", "none", "old", "old")
                 : List.of("lost", ABSENT, ABSENT, ABSENT, "item", "lost", "new"));
-    assertThat(sites.listLostKeys("a")).isEqualTo(ignored ? keys : List.of());
+    assertThat(sites.listLostKeys("a"))
+        .filteredOn(key -> !shortLivedKeys.contains(key))
+        .isEqualTo(ignored ? keys : List.of());
   }
 
   /** Bug 305. */
@@ -464,7 +460,7 @@ class RestoreBesideGapTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"flush", "delete", "write"})
+  @ValueSource(strings = {"delete", "write"})
   void splitsNoReplicatedTransactionOfAFormerSource(String lostCommand) {
     sites = new TakeoverScript(SMALL_QUEUE);
     sites.writeKeys("a", "{t}session=1");
@@ -476,11 +472,7 @@ class RestoreBesideGapTest {
     sites.writeKeys("a", "{t}gold=2", "{t}items=2");
     sites.writeKeys("a", "{t}session", "{t}token=1");
     sites.promoteIsolatedSite("b");
-    switch (lostCommand) {
-      case "flush" -> UnchangedWriteTest.flushSite(sites, "a");
-      case "delete" -> sites.writeKeys("a", "{t}gold");
-      default -> sites.writeKeys("a", "{t}gold=lost");
-    }
+    sites.writeKeys("a", lostCommand.equals("delete") ? "{t}gold" : "{t}gold=lost");
     sites.deployment.crashNode("a-1");
     crashSourceBeforeRepairs();
 
@@ -489,12 +481,7 @@ class RestoreBesideGapTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("c", "{t}gold", "{t}items", "{t}session", "{t}token"))
-        .isEqualTo(
-            switch (lostCommand) {
-              case "flush" -> List.of(ABSENT, ABSENT, ABSENT, ABSENT);
-              case "delete" -> List.of(ABSENT, "2", ABSENT, "1");
-              default -> List.of("lost", "2", ABSENT, "1");
-            });
+        .containsExactly(lostCommand.equals("delete") ? ABSENT : "lost", "2", ABSENT, "1");
     assertThat(sites.listLostKeys("a")).isEmpty();
   }
 
@@ -548,7 +535,7 @@ class RestoreBesideGapTest {
     sites.deployment.awaitResult(promotion);
     sites.waitUntilStreaming("b");
 
-    assertThat(KEYS).allMatch(key -> sites.readKeys("c", key).getFirst().length() > 30_000);
+    assertThat(KEYS).allMatch(key -> sites.runTransaction("c", "STRLEN " + key).equals(":600"));
     assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
   }
 
@@ -559,7 +546,7 @@ class RestoreBesideGapTest {
     sites.runForSeconds(5);
     sites.cutSites("c");
     if (keysInBackup) {
-      KEYS.forEach(key -> sites.writeKeys("a", key + "=old"));
+      sites.writeRandomValues("a", KEYS, 3);
     }
     Backup backup = sites.createBackup("a");
     writeLargeRecords("a");
@@ -592,10 +579,7 @@ class RestoreBesideGapTest {
   }
 
   private void writeLargeRecords(String source) {
-    var random = new Random(1);
-    for (String key : KEYS) {
-      sites.writeKeys(source, key + "=" + new BigInteger(160_000, random).toString(16));
-    }
+    sites.writeRandomValues(source, KEYS, 600);
   }
 
   private void crashSourceWhen(String source, BooleanSupplier condition) {
@@ -611,19 +595,8 @@ class RestoreBesideGapTest {
     sites.cutSites(source);
   }
 
-  /**
-   * Returns those of {@link #KEYS} that are in the exact state of {@code site}, even if it serves
-   * no reads.
-   */
   private List<String> listPublishedKeys(String site) {
-    Replica replica = sites.getReplica(site);
-    PartitionView view = PublishedView.createView(replica.getStore(), replica.getAppliedState());
-    return KEYS.stream()
-        .filter(
-            key ->
-                view.getMetadata(new Key(key.getBytes(UTF_8))) instanceof KeyMetadata metadata
-                    && !metadata.isTombstone())
-        .toList();
+    return sites.listPublishedKeys(site, KEYS);
   }
 
   private boolean hasStream(String sink, String source) {

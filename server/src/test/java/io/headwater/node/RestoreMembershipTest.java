@@ -125,7 +125,8 @@ final class RestoreMembershipTest {
     sites.waitUntilStreaming("a");
 
     assertThat(sites.runTransaction("c", "GET key")).startsWith("-DIVERGED");
-    deployment.awaitResult(sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, false));
+    deployment.awaitResult(
+        sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true));
     sites.runForSeconds(5);
     assertThat(List.of("a", "c"))
         .flatMap(site -> sites.readKeys(site, "key"))

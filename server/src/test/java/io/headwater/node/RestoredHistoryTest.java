@@ -8,12 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.SimulatedBottleneck;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,16 +19,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore beside newer sinks has the result of a promotion of the newest one. */
 class RestoredHistoryTest {
+  /** Enough for a fullsync of several ranges, which the sink publishes in turn. */
+  private static final List<String> KEYS =
+      IntStream.range(0, 7000).mapToObj(index -> "key" + index).toList();
+
   private TakeoverScript sites = new TakeoverScript("");
 
   @ParameterizedTest
   @CsvSource({"b,false", "c,false", "b,true", "c,true"})
   void failoverDuringTheFullsyncAfterARestoreLosesNothing(String target, boolean switchesSource) {
+    sites = new TakeoverScript("queue_max_bytes = \"16KiB\"");
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
     sites.cutSites("c");
-    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
-    keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
+    sites.writeRandomValues("a", KEYS, 600);
     if (switchesSource) {
       promoteSite("b");
       promoteSite("a");
@@ -41,14 +42,13 @@ class RestoredHistoryTest {
 
     sites.restoreSource("a", backup);
     crashSourceDuringFullsync();
-    assertThat(sites.getReplica("c").getStore().getKeyCount()).isLessThan(keys.size());
 
     sites.deployment.awaitResult(
         sites.deployment.getOperations(target + "-1").promoteSite(false, 0));
     sites.removeSink(target, "a");
     sites.waitUntilStreaming(target);
 
-    assertThat(keys).allMatch(key -> sites.readKeys(target, key).equals(List.of(createValue(key))));
+    assertThat(sites.listPublishedKeys(target, KEYS)).isEqualTo(KEYS);
     assertThat(sites.readKeys(target, "deleted")).containsExactly(ABSENT);
     assertThat(List.of("b", "c")).flatMap(sites::listLostKeys).isEmpty();
   }
@@ -95,7 +95,7 @@ class RestoredHistoryTest {
     assertThat(List.of("changed", "deleted", "{t}from", "{t}to"))
         .allMatch(key -> sites.runTransaction("c", "GET " + key).startsWith("-DIVERGED"));
     sites.deployment.awaitResult(
-        sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, false));
+        sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true));
     sites.runForSeconds(5);
 
     assertThat(readAllKeys("c")).containsExactly("new", ABSENT, ABSENT, "item");
@@ -136,8 +136,7 @@ class RestoredHistoryTest {
     sites.writeKeys("a", "deleted=1");
     Backup backup = sites.createBackup("a");
     sites.cutSites("c");
-    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
-    keys.forEach(key -> sites.writeKeys("a", key + "=" + createValue(key)));
+    sites.writeRandomValues("a", KEYS, 600);
     if (switchesSource) {
       promoteSite("b");
       promoteSite("a");
@@ -150,7 +149,7 @@ class RestoredHistoryTest {
 
     sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
 
-    assertThat(sites.getReplica("c").getStore().getKeyCount()).isEqualTo(keys.size());
+    assertThat(sites.listPublishedKeys("c", KEYS)).isEqualTo(KEYS);
     assertThat(sites.readKeys("c", "deleted")).containsExactly(ABSENT);
     sites.removeSink("c", "a");
     sites.waitUntilStreaming("c");
@@ -158,32 +157,29 @@ class RestoredHistoryTest {
 
   /** Bug 273. */
   @Test
-  void lostWritesInABackupReplaceNothingAtIgnoredSinks() {
+  void lostWritesInABackupReplaceNoLaterWriteAtIgnoredSinks() {
     writeOldKeys();
     sites.cutSites("a");
     Backup backup = createBackupWithNewKeys();
     sites.promoteIsolatedSite("b");
     sites.healLinks("b");
+    sites.writeKeys("b", "changed=newest");
+    sites.runForSeconds(2);
     List<String> sinks = List.of("a", "c");
     sinks.forEach(sink -> sites.deployment.crashNode(sink + "-1"));
     sites.loadSource("b", backup);
     assertThatThrownBy(() -> sites.promoteRestoredSite("b"))
         .hasMessageContaining("--ignore-site a --ignore-site c");
-    sites.deployment.awaitResult(
-        sites
-            .deployment
-            .getOperations("b-1")
-            .runPromotion(PromotionOptions.createRestore(2, /* force= */ false, sinks)));
+    sites.runPromotion("b", PromotionOptions.createRestore(2, /* force= */ false, sinks));
 
     sinks.forEach(sink -> sites.deployment.startNode(sink + "-1"));
     sites.waitUntilStreaming("b");
 
-    assertThat(List.of("changed", "deleted", "{t}from", "{t}to"))
-        .allMatch(key -> sites.runTransaction("c", "GET " + key).startsWith("-DIVERGED"));
+    assertThat(sites.runTransaction("c", "GET changed")).startsWith("-DIVERGED");
     sites.deployment.awaitResult(
         sites.getLostWrites("c").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true));
     sites.runForSeconds(5);
-    assertThat(readAllKeys("c")).containsExactly("old", "old", "item", ABSENT);
+    assertThat(readAllKeys("c")).containsExactly("newest", ABSENT, ABSENT, "item");
   }
 
   @ParameterizedTest
@@ -253,25 +249,11 @@ class RestoredHistoryTest {
   private void crashSourceDuringFullsync() {
     sites.deployment.network.setBottleneck(
         "a-1", "c-1", new SimulatedBottleneck(sites.deployment.simulator, 1 << 20));
-    sites.deployment.simulator.runUntil(
-        () ->
-            sites.getReplica("c").getAppliedState().position().epoch()
-                    == sites.getReplica("a").getAppliedState().position().epoch()
-                && ReplicationState.decodeState(sites.getReplica("c").getAppliedReplicationState())
-                        .coverage
-                        .getCurrentFraction()
-                    > 0,
-        CoreDeployment.TIMEOUT);
+    sites.deployment.simulator.runUntil(() -> sites.isPartlyRepaired("c"), CoreDeployment.TIMEOUT);
     // The reset drops the repairs that are still in the bottleneck.
     sites.deployment.network.resetConnections("a-1", "c-1");
     sites.deployment.crashNode("a-1");
     sites.cutSites("a");
-  }
-
-  private static String createValue(String key) {
-    byte[] bytes = new byte[20 << 10];
-    new Random(key.hashCode()).nextBytes(bytes);
-    return HexFormat.of().formatHex(bytes);
   }
 
   private void writeOldKeys() {

@@ -29,14 +29,10 @@ final class RestoredLossWindowTest {
     script.loadSource("a", backup);
     script.cutSites("b");
     script.deployment.startNode("b-1");
-    script.deployment.awaitResult(
-        script
-            .deployment
-            .getOperations("a-1")
-            .runPromotion(PromotionOptions.createRestore(5, /* force= */ false, List.of("b"))));
+    script.runPromotion("a", PromotionOptions.createRestore(5, /* force= */ false, List.of("b")));
     Instant lastWriteTime = writeAtSite("b");
 
-    assertThat(getWindow().sourceFenced()).isFalse();
+    assertThat(getReport("a").unansweredSites()).containsExactly("b");
     script.healLinks("a");
     assertThat(getWindow().sourceFenced()).isTrue();
     assertThat(getWindow().start())

@@ -36,6 +36,8 @@ final class RestoredSourceTest {
     sites.deployment.startNode("c-1");
     sites.loadBackup("a", backup, /* asSource= */ true);
     sites.promoteRestoredSite("a");
+    // Site b may have served newer values on its former disks.
+    sites.deployment.awaitResult(sites.deployment.getOperations("a-1").resetSink("b", true, false));
     sites.waitUntilStreaming("a");
     assertThat(sites.readKeys("a", "key")).containsExactly("new");
     assertThat(sites.readKeys("b", "key")).containsExactly("new");
@@ -82,11 +84,7 @@ final class RestoredSourceTest {
     assertThatThrownBy(() -> sites.promoteRestoredSite("b"))
         .hasMessageContainingAll("a refuses", "--force");
     sites.writeKeys("a", "key=newer");
-    sites.deployment.awaitResult(
-        sites
-            .deployment
-            .getOperations("b-1")
-            .runPromotion(PromotionOptions.createRestore(0, /* force= */ true, List.of())));
+    sites.runPromotion("b", PromotionOptions.createRestore(0, /* force= */ true, List.of()));
 
     assertThat(sites.readKeys("b", "key")).containsExactly("newer");
     assertThatThrownBy(() -> sites.loadBackup("b", backup, /* asSource= */ true))

@@ -15,25 +15,33 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.Replica;
+import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.protocol.Coverage;
+import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.simulation.PartitionBackup;
+import io.headwater.storage.PartitionView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Three simulated sites a, b and c with one node and one partition, whose values are strings. */
@@ -200,11 +208,52 @@ final class TakeoverScript {
   }
 
   PromotionReport promoteRestoredSite(String site, String... ignoredSites) {
-    return deployment.awaitResult(
-        deployment
-            .getOperations(getNode(site))
-            .runPromotion(
-                PromotionOptions.createRestore(0, /* force= */ false, List.of(ignoredSites))));
+    return runPromotion(
+        site, PromotionOptions.createRestore(0, /* force= */ false, List.of(ignoredSites)));
+  }
+
+  PromotionReport runPromotion(String site, PromotionOptions options) {
+    return deployment.awaitResult(deployment.getOperations(getNode(site)).runPromotion(options));
+  }
+
+  /** Gives each of {@code keys} a value that does not compress, in concurrent writes. */
+  void writeRandomValues(String site, List<String> keys, int valueBytes) {
+    var random = new Random(1);
+    for (List<String> batch : keys.stream().gather(Gatherers.windowFixed(200)).toList()) {
+      List<CompletableFuture<Failure>> writes = new ArrayList<>();
+      for (String key : batch) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        writes.add(
+            deployment.submitRecord(
+                getNode(site),
+                key,
+                Records.createRecord(0, Records.NO_EXPIRY, value, 0, valueBytes)));
+      }
+      writes.forEach(write -> assertThat(deployment.awaitResult(write)).isNull());
+    }
+  }
+
+  /**
+   * Returns those of {@code keys} that are in the exact state of {@code site}, even if it serves no
+   * reads.
+   */
+  List<String> listPublishedKeys(String site, List<String> keys) {
+    Replica replica = getReplica(site);
+    PartitionView view = PublishedView.createView(replica.getStore(), replica.getAppliedState());
+    return keys.stream()
+        .filter(
+            key ->
+                view.getMetadata(new Key(key.getBytes(UTF_8))) instanceof KeyMetadata metadata
+                    && !metadata.isTombstone())
+        .toList();
+  }
+
+  /** Returns whether {@code site} has published some slot groups of its fullsync, but not all. */
+  boolean isPartlyRepaired(String site) {
+    Coverage coverage =
+        ReplicationState.decodeState(getReplica(site).getAppliedReplicationState()).coverage;
+    return coverage.hasGap() && coverage.getCurrentFraction() > 0;
   }
 
   /** Loads {@code backup} at the empty {@code site}, and heals all links. */

@@ -2,6 +2,7 @@ package io.headwater.cli.system;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.headwater.cluster.model.Json;
+import io.headwater.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -77,6 +78,24 @@ final class Fixture implements AutoCloseable {
 
   void extractDirectory(String name, Path directory) throws IOException {
     copyDirectory(archive.getPath(name), directory);
+  }
+
+  /** Stops {@code deployment}, and gives each node its data directory in this fixture. */
+  void installDataDirectories(TestDeployment deployment) throws IOException {
+    deployment.runLocal("down");
+    for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
+      Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
+      extractDirectory(node.name(), node.getDataDirectory());
+    }
+  }
+
+  /**
+   * In a fixture of an interrupted operation, returns the last strings that {@code site} has
+   * served.
+   */
+  Map<String, String> readShownData(String site) throws IOException {
+    return Json.MAPPER.readValue(
+        Files.readAllBytes(archive.getPath("shown", site + ".json")), new TypeReference<>() {});
   }
 
   @Override

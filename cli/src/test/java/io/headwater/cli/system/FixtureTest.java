@@ -6,7 +6,6 @@ import static io.headwater.cli.system.TestDeployment.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.headwater.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,12 +31,8 @@ class FixtureTest {
   @MethodSource("listFixtures")
   void dataDirectoriesOpenAndReplicationResumesFromTheQueue(Path file) throws IOException {
     Fixture.startSites(deployment, 2);
-    deployment.runLocal("down");
     Fixture fixture = deployment.registerResource(new Fixture(file));
-    for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
-      Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
-      fixture.extractDirectory(node.name(), node.getDataDirectory());
-    }
+    fixture.installDataDirectories(deployment);
     Map<String, List<String>> expectedData = fixture.readExpectedData();
 
     deployment.runLocal("up", "--cut");

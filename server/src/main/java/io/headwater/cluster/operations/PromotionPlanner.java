@@ -250,7 +250,7 @@ final class PromotionPlanner {
     PromotionQuorum.Refusal refusal =
         kind == Kind.RESTORE
             ? new RestoreQuorum(candidate, quorum, answers, options.ignoredSites())
-                .findRefusal(epoch, document.listRemoteSites())
+                .findRefusal(epoch, listKnownSites(document))
             : quorum.findRefusal(epoch, kind, List.of());
     String activeSource = checksSource ? quorum.findActiveSource() : null;
     if (refusal == null && activeSource != null) {
@@ -279,6 +279,17 @@ final class PromotionPlanner {
             quorum.listAnsweringSites(),
             false);
     return Optional.of(new Plan(candidacy, quorum, refusal));
+  }
+
+  /**
+   * Returns the sites that the operator or this host names, unlike those that only another site
+   * does.
+   */
+  private List<String> listKnownSites(SiteMetadata document) {
+    List<String> markedSites = context.control().siteMarker().getRemoteSites();
+    return document.listRemoteSites().stream()
+        .filter(site -> document.membership().isMember(site) || markedSites.contains(site))
+        .toList();
   }
 
   private EpochRecord createRecord(long epoch, Kind kind) {

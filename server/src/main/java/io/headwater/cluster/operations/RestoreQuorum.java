@@ -26,7 +26,8 @@ record RestoreQuorum(
   /**
    * Returns null if the candidate can fork {@code epoch}.
    *
-   * @param knownSites the other sites that the candidate dials
+   * @param knownSites the other sites of the candidate's configuration, commands and marker
+   *     directory
    */
   PromotionQuorum.@Nullable Refusal findRefusal(long epoch, List<String> knownSites) {
     SortedSet<String> expectedSites =

@@ -14,11 +14,13 @@ final class RestoredLostWriteTest {
     Backups.Backup backup = sites.createBackup(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
     sites.waitUntilPositionInEpoch(sites.siteC, 2);
-    sites.restoreSource(sites.siteA, backup);
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilPositionInEpoch(sites.siteA, 2);
+    sites.restoreSource(sites.siteB, backup);
 
     sites.checkConvergence();
 
-    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(-1);
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(-1);
     assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds()).isLessThan(2);
   }
 }

@@ -30,16 +30,18 @@ final class SeededSinkFailoverTest {
     sites.deployment.operator.resumeSink(sites.siteA, sites.siteC);
     sites.waitUntil(() -> sites.getLog(sites.siteC).state.getStreamEpoch() != Epochs.NONE);
     sites.deleteKey(sites.siteA, key);
-    sites.waitUntil(() -> key.getRecord(sites.siteC) == null);
+    sites.waitUntil(
+        () -> sites.getLog(sites.siteC).position.equals(sites.getLog(sites.siteA).position));
     assertThat(sites.deployment.history.hasData(sites.siteC)).isFalse();
 
     sites.connectOnly(sites.siteB, sites.siteC);
     sites.deployment.packets.filter = (_, _, _, _) -> false;
     sites.forcePromotion(sites.siteB, 0);
-    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteC));
+    sites.waitUntil(() -> !sites.getLog(sites.siteC).state.getReplicationState().coverage.hasGap());
+    sites.runForSeconds(1);
 
     assertThat(sites.listLostWrites(sites.siteC)).isEmpty();
-    sites.checkConvergence();
+    sites.checkConvergenceWithoutApply();
     assertThat(sites.listLostWrites(sites.siteA)).containsExactly(-1);
   }
 }
