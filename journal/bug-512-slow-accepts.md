@@ -7,4 +7,4 @@
   The loop's CPU time per connection fell from 735 and 668 µs to 289 and 317 µs; BoringSSL does the rest inline.
 - **Not reproduced.** One starved run with 256 partitions had a restarted node that answered nothing for four minutes, and executed timed-out writes 55 s late, as a full accept queue would.
   A restart of 0.3.0 under 4,000 reconnecting clients had 1,089 connections in the queue after 5 s, but recovered within 10 s.
-- **Test.** `OverloadTest.acceptsAllWaitingConnectionsInOneIteration` accepted 1 of 100 without the fix.
+- **Test.** `OverloadTest.acceptsAllWaitingConnectionsInOneIteration` accepted 1 of 100 without the fix. `TlsHandlersTest` covers the pool.

@@ -27,8 +27,8 @@ public final class NodeSecurity {
 
   private final ReloadableValue<TlsContexts> contexts;
   private final ReloadableValue<Users> users;
-  private final TlsHandlers publicHandlers = new TlsHandlers("tls-client-", 2);
-  private final TlsHandlers nodeHandlers = new TlsHandlers("tls-node-", 1);
+  private final TlsHandlers publicHandlers = TlsHandlers.createWithPool("tls-client-", 2);
+  private final TlsHandlers nodeHandlers = TlsHandlers.createWithPool("tls-node-", 1);
   private final AtomicLong authenticationFailureCount = new AtomicLong();
   private Instant nextWarningTime = Instant.MIN;
 

@@ -44,8 +44,12 @@ final class TlsHandlers {
    */
   private final Executor handshakeExecutor;
 
+  TlsHandlers(Executor handshakeExecutor) {
+    this.handshakeExecutor = handshakeExecutor;
+  }
+
   /** Starts up to {@code threadCount} threads, which exit when they are idle. */
-  TlsHandlers(String threadNamePrefix, int threadCount) {
+  static TlsHandlers createWithPool(String threadNamePrefix, int threadCount) {
     var pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -55,7 +59,7 @@ final class TlsHandlers {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
-    handshakeExecutor = pool;
+    return new TlsHandlers(pool);
   }
 
   /** Appends the handlers. Later handlers see a TLS failure as an {@link SSLException}. */
