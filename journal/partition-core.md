@@ -13,3 +13,11 @@ Sixteen classes of the package formed one cycle, two classes implemented the sam
 | `PartitionHarness`: one to five replicas over the production Raft, log and store | A pipeline test takes about 50 ms, and can stall one thread. | Mocks of Raft, which would hide the order of commit and apply. |
 
 The callers were switched by a script over the compiler's syntax trees, which also made public exactly the members that cross a subpackage.
+
+**Cost.** Three alternating runs of `bench --mode cpu --sites 1 --nodes 3` at 8,000 writes/s and 12,000 reads/s, on a saturated host.
+The new build also has the release's other changes, so this shows only that their sum is within the noise.
+
+| CPU µs | Release 0.3.0 | New |
+|---|---|---|
+| Per write | 222, 208, 202 | 217, 216, 199 |
+| Per read | 64, 64, 58 | 62, 62, 67 |
