@@ -86,6 +86,20 @@ class QuarantineTest {
   }
 
   @Test
+  void forwardedCommandsCannotRevealAQuarantinedKey() {
+    loseLead("", "changed=8");
+    sites.healLinks("b");
+    var script = new ForwardedCommands("INCR {changed}other");
+    script.containsScript = true;
+
+    assertThat(forwardBatch(new ForwardedCommands("INCRBY changed 1"))).isEqualTo("DIVERGED");
+    assertThat(forwardBatch(script)).isEqualTo("DIVERGED");
+    assertThat(forwardBatch(new ForwardedCommands("INCR {changed}other"))).isEqualTo(":1");
+    sites.discardWrites("c", DEFAULT);
+    assertThat(forwardBatch(new ForwardedCommands("INCRBY changed 0"))).isEqualTo(":5");
+  }
+
+  @Test
   void discardOfOneKeyReleasesOnlyItsGroup() {
     loseLead("", "changed=8", "{t}1=8 {t}2=8");
     sites.healLinks("b");
@@ -318,6 +332,15 @@ class QuarantineTest {
 
   private long countQuarantinedKeys() {
     return sites.getReplica("c").getAppliedState().getQuarantinedKeyCount();
+  }
+
+  private String forwardBatch(ForwardedCommands batch) {
+    sites
+        .deployment
+        .getCore("c-1")
+        .getCrossSiteService()
+        .forwardBatch(sites.deployment.getPartition("changed"), batch);
+    return sites.deployment.awaitResult(batch.outcome);
   }
 
   private void assertQuarantined(String key) {

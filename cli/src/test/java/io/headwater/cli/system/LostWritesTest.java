@@ -99,7 +99,10 @@ class LostWritesTest {
         .until(() -> deployment.getSiteStatus(TARGET).path("quarantined_key_count").asInt() == 3);
     awaitCondition().until(() -> deployment.runAdmin(sink, "lost-writes", "list").exitCode() == 0);
 
-    assertThat(readKey(sink, "applied")).startsWith("DIVERGED");
+    assertThat(readKey(sink, "applied")).startsWith("DIVERGED").contains("lost-writes discard");
+    var script =
+        deployment.getClient(sink).sendCommand("EVAL_RO", "return 1", "1", "{applied}other").join();
+    assertThat(script.error()).startsWith("DIVERGED");
     assertThat(deployment.runAdmin(TARGET, "status").output())
         .contains("that reads refuse: 3 at site-c");
     assertThat(deployment.runAdmin(sink, "lost-writes", "list", "--partial").output())

@@ -144,12 +144,12 @@ class UndoLogTest {
   /** A follower derives a key's last transaction from its previous one. */
   @Test
   void rollbackLeavesEqualMetadataAtAllReplicas() {
-    partition.writeKeys(List.of(DELETED, CHANGED), OLD);
+    byte[] record = PartitionHarness.createRecord(OLD);
     partition.commitEntry(
-        leader ->
-            leader
-                .getEntryBuilder()
-                .writeRecord(CHANGED, PartitionHarness.createRecord(OLD), false));
+        leader -> {
+          leader.getEntryBuilder().writeRecord(CHANGED, record, /* transactional= */ true);
+          leader.getEntryBuilder().writeRecord(CHANGED, record, /* transactional= */ false);
+        });
     partition.repairKeys(List.of(CHANGED), ABSENT);
     partition.purgeTombstone(CHANGED);
 
