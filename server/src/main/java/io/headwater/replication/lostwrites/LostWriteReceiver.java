@@ -7,7 +7,6 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
-import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SinkMessage.RestoreGroup;
 import io.headwater.replication.protocol.SourceMessage;
@@ -201,7 +200,9 @@ public final class LostWriteReceiver {
   private boolean hasRecordedAllWritesAfter(int slotGroup, Version version) {
     ReplicationState state = context.state();
     List<Long> epochs =
-        state.history.listLineage(slotGroup).stream().map(History.Branch::epoch).toList();
+        state.history.listLineage(slotGroup).stream()
+            .map(segment -> segment.end().epoch())
+            .toList();
     return !sink.tombstonesReleased
         && epochs.contains(version.epoch())
         && epochs.stream()

@@ -73,7 +73,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   }
 
   /** The part of {@code branch} through {@code end}. */
-  private record Segment(Branch branch, Version end) {}
+  public record Segment(Branch branch, Version end) {}
 
   public static History readFrom(ByteReader reader) {
     return new History(
@@ -170,9 +170,20 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
     return null;
   }
 
-  /** Returns the branches of the head's lineage of {@code slotGroup}, the head first. */
-  public List<Branch> listLineage(int slotGroup) {
-    return listSegments(slotGroup, getHead()).stream().map(Segment::branch).toList();
+  /** Returns the head's lineage of {@code slotGroup}, the head first. */
+  public List<Segment> listLineage(int slotGroup) {
+    return listSegments(slotGroup, getHead());
+  }
+
+  /**
+   * Returns one slot group of each run that no fork divides. The groups of a run share their
+   * lineage.
+   */
+  public List<Integer> listLineageGroups() {
+    return branches.stream()
+        .flatMap(branch -> branch.forks.runs().keySet().stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -198,7 +209,9 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   /** Returns whether the head's lineage of every slot group has a position with {@code version}. */
   public boolean containsVersion(Version version) {
     return (!isEmpty() && version.epoch() == getLastEpoch())
-        || SlotGroupMap.listSlotGroups().allMatch(slotGroup -> containsVersion(slotGroup, version));
+        || (!isEmpty()
+            && listLineageGroups().stream()
+                .allMatch(slotGroup -> containsVersion(slotGroup, version)));
   }
 
   /**
@@ -231,7 +244,8 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
    * null. A stream passes from one to the other without a gap.
    */
   public @Nullable Version findContinuation(Version position) {
-    for (Branch branch : listLineage(0)) {
+    for (Segment segment : listLineage(0)) {
+      Branch branch = segment.branch;
       if (!branch.isMarker()
           && branch.forks.isUniform()
           && branch.forks.getValue(0).version().equals(position)) {
@@ -245,7 +259,10 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   private List<Segment> listSegments(int slotGroup, HistoryPosition end) {
     List<Segment> segments = new ArrayList<>();
     HistoryPosition position = end;
-    for (Branch branch = findBranch(position); branch != null; branch = findBranch(position)) {
+    for (int index = findBranchIndex(position, 0);
+        index >= 0;
+        index = findBranchIndex(position, index)) {
+      Branch branch = branches.get(index);
       if (segments.size() == branches.size()) {
         throw new MalformedDataException("the lineage of position=" + end + " has a cycle");
       }
@@ -255,14 +272,21 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
     return segments;
   }
 
-  /** A position after a dropped marker counts as one of its epoch's first branch. */
-  private @Nullable Branch findBranch(HistoryPosition position) {
-    for (Branch branch : branches) {
-      if (branch.hasIdentity(position.getEpoch(), position.branchId())) {
-        return branch;
+  /**
+   * Returns the index of the branch of {@code position}, or -1. A position after a dropped marker
+   * counts as one of its epoch's first branch.
+   *
+   * @param childIndex where the backward search starts, because a parent usually precedes its child
+   */
+  private int findBranchIndex(HistoryPosition position, int childIndex) {
+    for (int distance = 1; distance <= branches.size(); distance++) {
+      int index = Math.floorMod(childIndex - distance, branches.size());
+      if (branches.get(index).hasIdentity(position.getEpoch(), position.branchId())) {
+        return index;
       }
     }
-    return findFirstBranch(position.getEpoch());
+    Branch first = findFirstBranch(position.getEpoch());
+    return first == null ? -1 : branches.indexOf(first);
   }
 
   /** The head stays. */

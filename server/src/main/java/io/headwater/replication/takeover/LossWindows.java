@@ -15,12 +15,9 @@ import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.Watermark;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -139,13 +136,13 @@ public final class LossWindows {
 
   /** Assigns each closed window that no ancestor has reported to the head. */
   static History markReportedPeriods(History history) {
-    Set<Long> ancestors = new HashSet<>(listForkTimes(history).keySet());
-    ancestors.add(history.getLastEpoch());
+    Map<Long, EpochExtent> extents = EpochExtent.computeExtents(history);
     return history.updatePeriods(
         period ->
             !period.isClosed()
                     || (period.reportedEpoch() > period.epoch()
-                        && ancestors.contains(period.reportedEpoch()))
+                        && extents.get(period.reportedEpoch()) instanceof EpochExtent extent
+                        && extent.inAllLineages())
                 ? period
                 : period.withReportedEpoch(history.getLastEpoch()));
   }
@@ -159,7 +156,7 @@ public final class LossWindows {
   public static @Nullable Promotion describePromotion(
       History history, long takeoverEpoch, Predicate<String> isMember) {
     History.Branch takeover = history.findFirstBranch(takeoverEpoch);
-    Map<Long, SourceTime> forkTimes = listForkTimes(history);
+    Map<Long, EpochExtent> extents = EpochExtent.computeExtents(history);
     long promotionMillis =
         history.periods().stream()
             .filter(period -> period.epoch() == takeoverEpoch)
@@ -168,9 +165,13 @@ public final class LossWindows {
             .orElse(0);
     List<LossWindow> windows = new ArrayList<>();
     for (SourcePeriod period : history.periods()) {
-      if (period.epoch() != history.getLastEpoch() && !isLossless(history, period)) {
-        windows.add(
-            createWindow(period, forkTimes.get(period.epoch()), takeoverEpoch, promotionMillis));
+      EpochExtent extent = extents.get(period.epoch());
+      if (period.epoch() != history.getLastEpoch() && !isLossless(history, period, extent)) {
+        SourceTime forkTime =
+            extent != null && extent.inAllLineages()
+                ? extent.completeThrough()
+                : SourceTime.UNKNOWN;
+        windows.add(createWindow(period, forkTime, takeoverEpoch, promotionMillis));
       }
     }
     if (takeover == null || (takeoverEpoch == history.getRootEpoch() && windows.isEmpty())) {
@@ -184,12 +185,9 @@ public final class LossWindows {
    * clock.
    */
   private static LossWindow createWindow(
-      SourcePeriod period,
-      @Nullable SourceTime forkTime,
-      long takeoverEpoch,
-      long promotionMillis) {
+      SourcePeriod period, SourceTime forkTime, long takeoverEpoch, long promotionMillis) {
     SourceTime start =
-        forkTime == null || forkTime.wallMillis() == 0 || period.rolledBack()
+        forkTime.wallMillis() == 0 || period.rolledBack()
             ? new SourceTime(period.epoch(), period.startMillis(), 0)
             : forkTime;
     long stepMillis = Math.max(0, period.backwardStepMillis() - start.backwardStepMillis());
@@ -247,51 +245,23 @@ public final class LossWindows {
   /**
    * A lineage that continues beyond the last sequence number shows that the source had lost writes.
    */
-  private static boolean isLossless(History history, SourcePeriod period) {
+  private static boolean isLossless(
+      History history, SourcePeriod period, @Nullable EpochExtent extent) {
     if (!period.isClosed()
         || period.rolledBack()
         || period.lastSequence() == SourcePeriod.UNKNOWN_SEQUENCE) {
       return false;
     }
+    if (period.lastSequence() != SourcePeriod.NO_WRITES) {
+      return extent != null
+          && extent.inAllLineages()
+          && extent.lowestSequence() == period.lastSequence()
+          && extent.highestSequence() == period.lastSequence();
+    }
     History.Branch branch = history.findFirstBranch(period.epoch());
-    boolean unwritten = period.lastSequence() == SourcePeriod.NO_WRITES;
-    if (branch == null) {
-      return unwritten;
-    }
-    Version end =
-        unwritten ? branch.getStart() : new Version(period.epoch(), period.lastSequence());
-    return (unwritten || history.containsVersion(end))
-        && SlotGroupMap.listSlotGroups()
-            .noneMatch(slotGroup -> history.containsVersion(slotGroup, end.getNext()));
-  }
-
-  /**
-   * Returns, by epoch that all lineages of the head pass through, the time through which they are
-   * complete in it. That time may be unknown.
-   */
-  private static Map<Long, SourceTime> listForkTimes(History history) {
-    Map<Long, SourceTime> times = listForkTimes(history, 0);
-    for (int slotGroup : SlotGroupMap.listSlotGroups().skip(1).toArray()) {
-      Map<Long, SourceTime> groupTimes = listForkTimes(history, slotGroup);
-      times.keySet().retainAll(groupTimes.keySet());
-      times.replaceAll(
-          (epoch, time) ->
-              Collections.min(
-                  List.of(time, groupTimes.getOrDefault(epoch, time)), SourceTime.ORDER));
-    }
-    return times;
-  }
-
-  private static Map<Long, SourceTime> listForkTimes(History history, int slotGroup) {
-    Map<Long, SourceTime> times = new TreeMap<>();
-    for (History.Branch branch : history.listLineage(slotGroup)) {
-      long epoch = branch.forks().getValue(slotGroup).getEpoch();
-      if (!branch.isMarker() && epoch != Epochs.NONE) {
-        SourceTime time = branch.completeThrough();
-        times.put(epoch, time.epoch() == epoch ? time : SourceTime.UNKNOWN);
-      }
-    }
-    return times;
+    return extent == null
+        || branch == null
+        || extent.highestSequence() <= branch.getStart().sequence();
   }
 
   /**

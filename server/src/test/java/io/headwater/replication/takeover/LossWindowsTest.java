@@ -10,11 +10,13 @@ import io.headwater.replication.protocol.SourcePeriod;
 import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.takeover.PartitionAnswer.Group;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * Site a has started epoch 1 at 100 ms. Site b has forked epoch 2 at 1:10, which a wrote by 200 ms.
@@ -61,6 +63,29 @@ class LossWindowsTest {
   void startsTheWindowOfAnOmittedEpochWithThatEpoch() {
     assertThat(listWindowStarts(_ -> createPosition(1, 30), new SourceTime(1, 400, 0)))
         .isEqualTo(Map.of(1L, 400L, 2L, 500L));
+  }
+
+  /**
+   * Every status describes the promotion. A cost that is cubic in the epochs takes minutes here.
+   */
+  @Test
+  @Timeout(30)
+  void reportsNoWindowAfterAThousandLosslessEpochs() {
+    int epochCount = 1000;
+    List<History.Branch> branches = new ArrayList<>();
+    List<SourcePeriod> periods = new ArrayList<>();
+    HistoryPosition fork = HistoryPosition.ZERO;
+    for (int epoch = 1; epoch <= epochCount; epoch++) {
+      branches.add(
+          new History.Branch(epoch, 0, SlotGroupMap.createUniform(fork), SourceTime.UNKNOWN));
+      periods.add(SourcePeriod.createClosed("a", new SourceTime(epoch, epoch, 0), epoch));
+      fork = createPosition(epoch, epoch);
+    }
+
+    assertThat(
+            LossWindows.describePromotion(new History(0, branches, periods), epochCount, _ -> true)
+                .windows())
+        .isEmpty();
   }
 
   /** Returns the starts by epoch after a forced promotion of site c, which answers alone. */
