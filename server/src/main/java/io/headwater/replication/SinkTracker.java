@@ -166,7 +166,10 @@ final class SinkTracker {
     }
 
     if (enabled && findSession() == null && context.getNanoTime() - nextOpenNanos >= 0) {
-      record.aheadOfSource &= pendingResetId == 0;
+      if (record.aheadOfSource && pendingResetId != 0) {
+        record.aheadOfSource = false;
+        context.commitState(() -> {});
+      }
       contact = new InSession(new OutboundSession(context, this, pendingResetId));
     }
     switch (contact) {
@@ -286,17 +289,13 @@ final class SinkTracker {
             && state.takeover.isOwnEpoch(position.epoch())
             && !record.isKnownPosition(runId, position);
     // Earlier releases kept no record of a removed sink, so its absence is no evidence of a loss.
-    boolean aheadOfSource =
-        unknownPosition && position.isAfter(state.source.getAdditionPosition(name));
-    setAheadOfSource(aheadOfSource);
-    return !unknownPosition;
-  }
-
-  private void setAheadOfSource(boolean value) {
-    if (record.aheadOfSource != value) {
-      record.aheadOfSource = value;
+    if (unknownPosition
+        && position.isAfter(state.source.getAdditionPosition(name))
+        && !record.aheadOfSource) {
+      record.aheadOfSource = true;
       context.commitState(() -> {});
     }
+    return !unknownPosition;
   }
 
   TakeoverStatus.Peer describePeer() {
@@ -362,8 +361,10 @@ final class SinkTracker {
     boolean known = checkPosition(hello.runId(), hello.position());
     if (record.aheadOfSource) {
       refuseSession(
-          "it holds writes through position %s that this source has lost; promote it"
-              .formatted(hello.position()));
+          known
+              ? "it has held writes that this source has lost; promote a site that still has them, or accept their loss with `sink reset`"
+              : "it holds writes through position %s that this source has lost; promote it"
+                  .formatted(hello.position()));
       return false;
     }
     answer = new Accepted();

@@ -55,12 +55,13 @@ final class SourceRole implements SiteRole {
     this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.lastMarkNanos = context.getNanoTime();
     this.lastCheckpointNanos = lastMarkNanos;
-    updateSinks();
+    trackAddedSinks();
   }
 
   @Override
   public void runTick() {
-    updateSinks();
+    trackAddedSinks();
+    dropRemovedSinks();
     sinks.values().forEach(SinkTracker::runTick);
     changeIndex.extendIndex(
         listBacklogs().map(SinkBacklog::getSkippedThrough).reduce(Version.ZERO, Version::max));
@@ -195,11 +196,14 @@ final class SourceRole implements SiteRole {
     return sinks.values().stream().map(SinkTracker::getBacklog);
   }
 
-  private void updateSinks() {
-    SiteDirective directive = context.getDirective();
-    for (SiteDirective.RemoteSite site : directive.remoteSites()) {
+  private void trackAddedSinks() {
+    for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
       sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name, this));
     }
+  }
+
+  private void dropRemovedSinks() {
+    SiteDirective directive = context.getDirective();
     SourceState source = context.state().source;
     if (source.sinks.size() <= directive.remoteSites().size() || !isCurrent(directive)) {
       return;
@@ -211,6 +215,8 @@ final class SourceRole implements SiteRole {
           sink.stopTracking("the sink was removed");
         }
         source.removeSink(name, context.getPendingState().getState().position());
+        // A sink that was ahead has kept replicas from serving reads.
+        context.commitState(() -> {});
       }
     }
   }

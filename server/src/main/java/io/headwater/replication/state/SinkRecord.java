@@ -37,7 +37,10 @@ public final class SinkRecord {
    */
   public boolean backlogDropped = true;
 
-  /** Whether the sink holds writes of this source that this source has lost. */
+  /**
+   * Whether the sink has held writes that this source has lost. Only a reset or its removal ends
+   * that.
+   */
   public boolean aheadOfSource;
 
   public long overflowCount;

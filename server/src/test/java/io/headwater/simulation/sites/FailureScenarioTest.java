@@ -202,6 +202,42 @@ final class FailureScenarioTest {
     assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(write);
   }
 
+  @Test
+  void sourceOnOlderDisksStaysStoppedAfterTheSinkThatHasShownMoreIsEmptied() {
+    var sites = startSourceBehindSiteB();
+
+    sites.wipeSite(sites.siteB);
+    sites.runForSeconds(15);
+
+    assertThat(sites.tryRead(sites.siteA, sites.getKey(0))).isFalse();
+    assertThat(sites.tryRead(sites.siteB, sites.getKey(0))).isFalse();
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteB).cause()).contains("sink reset");
+    var _ = sites.deployment.operator.resetSink(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> sites.tryRead(sites.siteB, sites.getKey(0)));
+  }
+
+  @Test
+  void sourceOnOlderDisksReadsItsFirstWriteAfterTheRemovalOfThatSink() {
+    var sites = startSourceBehindSiteB();
+
+    var _ = sites.deployment.operator.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.waitUntil(() -> sites.tryWrite(sites.siteA, sites.getKey(0)));
+
+    assertThat(sites.tryRead(sites.siteA, sites.getKey(0))).isTrue();
+  }
+
+  private static ScriptedSites startSourceBehindSiteB() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteC);
+    sites.rollBackWrite(sites.siteA, sites.getKey(0));
+    sites.deployment.startNodes();
+    sites.runForSeconds(5);
+    sites.deployment.reconnectSite(sites.siteC);
+    sites.runForSeconds(10);
+    assertThat(sites.tryRead(sites.siteA, sites.getKey(0))).isFalse();
+    return sites;
+  }
+
   /** Writes all keys while site B is cut off, and stops the source halfway through. */
   private static void stopSourceDuringFullsync(ScriptedSites sites) {
     sites.writeKey(sites.siteA, sites.getKey(0));
