@@ -1,5 +1,7 @@
 # Adoption evidence at a later source
 
+Adoption was removed in 0.4.0; see [copy, then fork](copy-then-fork.md).
+
 ## Problem
 
 Adoption needs three things that are neither records nor tombstones: the writes that changed no value, the keys of purged

@@ -1,5 +1,7 @@
 # Whole transactions across consecutive takeovers
 
+Adoption was removed in 0.4.0; see [copy, then fork](copy-then-fork.md).
+
 ## Problem
 
 At `4277b2c`, 7 of 30,000 simulation seeds showed part of a transaction after an adoption or `lost-writes apply`, or replaced

@@ -1,5 +1,7 @@
 # Takeover
 
+Adoption was removed in 0.4.0; see [copy, then fork](copy-then-fork.md).
+
 ## Problem
 
 A promoted sink must not roll back what another sink has shown, the old source's unreplicated

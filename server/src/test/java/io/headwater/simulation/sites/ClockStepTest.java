@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -124,35 +123,38 @@ final class ClockStepTest {
   }
 
   @Test
-  void backupFromTheFutureHasAnUnknownTime() {
+  void windowOfABackupFromTheFutureStartsWithItsEpoch() {
     sites = ScriptedSites.startSites(1);
+    Instant timeBeforeStep = sites.getWallTime(sites.siteA);
     sites.findLeader(sites.siteA).jumpClock(-10 * STEP_MILLIS);
     Backups.Backup backup = sites.createBackup(sites.siteA);
-    sites.isolateSite(sites.siteA);
     sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.wipeSite(sites.siteB);
+    sites.wipeSite(sites.siteC);
 
     sites.restoreSource(sites.siteA, backup);
 
-    assertThat(sites.getStatus(sites.siteA).promotion().completeThrough()).isEqualTo(Instant.EPOCH);
+    assertThat(sites.getStatus(sites.siteA).promotion().completeThrough()).isBefore(timeBeforeStep);
   }
 
   @Test
-  void restoreWithASlowerClockCoversTheWritesAfterItsBackup() {
+  void windowOfARestoreIsOnTheClockOfTheLostSource() {
     sites = ScriptedSites.startSites(1);
     sites.findLeader(sites.siteA).jumpClock(-STEP_MILLIS);
     Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.wipeSite(sites.siteB);
+    sites.wipeSite(sites.siteC);
     sites.isolateSite(sites.siteA);
     sites.writeKey(sites.siteA, sites.getKey(0));
-    Instant writeTime = sites.getWallTime(sites.siteA).plusMillis(STEP_MILLIS);
+    Instant writeTime = sites.getWallTime(sites.siteA);
     sites.runForSeconds(OUTAGE_SECONDS);
+    sites.wipeSite(sites.siteA);
+    sites.deployment.network.healAll();
 
     sites.restoreSource(sites.siteA, backup);
 
-    Instant completeThrough = sites.getStatus(sites.siteA).promotion().completeThrough();
-    assertStillFails(
-        13,
-        "completeThrough",
-        () -> assertThat(completeThrough).as("completeThrough").isBeforeOrEqualTo(writeTime));
+    assertThat(sites.getStatus(sites.siteA).promotion().completeThrough())
+        .isBetween(writeTime.minusSeconds(5), writeTime);
   }
 
   @Test
