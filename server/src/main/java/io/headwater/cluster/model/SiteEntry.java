@@ -35,7 +35,7 @@ public record SiteEntry(
   }
 
   /** Makes a change at an empty site, which has no epoch, a change in {@code epoch}. */
-  public SiteEntry assignEpoch(long epoch) {
+  SiteEntry assignEpoch(long epoch) {
     return version == 0 || version >> EPOCH_SHIFT != 0
         ? this
         : new SiteEntry(

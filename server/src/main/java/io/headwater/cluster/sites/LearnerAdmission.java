@@ -27,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  * epoch is still the highest.
  */
 final class LearnerAdmission {
+  /** {@code appliedResetId} is the reset that all partitions of the learner have begun, or 0. */
+  record Request(SiteReport learner, long appliedResetId) {}
+
   /** The source's answer; the learner is admitted if {@code refusal} is null. */
   record Verdict(SiteReport source, @Nullable WaitCause refusal) {}
 
-  private static final Procedure<SiteReport, Verdict> REQUEST_ADMISSION =
-      new Procedure<>("request_admission", SiteReport.class, Verdict.class);
+  private static final Procedure<Request, Verdict> REQUEST_ADMISSION =
+      new Procedure<>("request_admission", Request.class, Verdict.class);
   private static final Procedure<Long, Boolean> ADMIT_LEARNER =
       new Procedure<>("admit_learner", Long.class, Boolean.class, Procedure.Effect.MUTATION);
 
@@ -65,7 +68,6 @@ final class LearnerAdmission {
             .filter(entry -> entry.getValue().learner())
             .map(Map.Entry::getKey)
             .toList();
-    long resetId = document.voterState().resetId();
     boolean ready =
         (voter ? !learners.isEmpty() : statuses.errors().isEmpty())
             && document.epoch() != Epochs.NONE
@@ -73,20 +75,22 @@ final class LearnerAdmission {
             && statuses.values().values().stream()
                 .filter(status -> !voter || status.learner())
                 .allMatch(
-                    status ->
-                        status.exact()
-                            && status.replication().epoch() == document.epoch()
-                            && (voter || resetId == 0 || status.resetId() == resetId));
+                    status -> status.exact() && status.replication().epoch() == document.epoch());
     if (ready) {
-      SiteReport request =
+      SiteReport report =
           SiteReport.create(
               context.getSiteName(), document, PartitionSummary.summarizePartitions(statuses));
-      step.startIfDue(RETRY_INTERVAL, () -> requestAdmission(request, learners));
+      long resetId = document.voterState().resetId();
+      boolean resetApplied =
+          statuses.values().values().stream().allMatch(status -> status.resetId() == resetId);
+      step.startIfDue(
+          RETRY_INTERVAL,
+          () -> requestAdmission(new Request(report, resetApplied ? resetId : 0), learners));
     }
   }
 
-  private CompletableFuture<?> requestAdmission(SiteReport request, List<Integer> learners) {
-    String source = request.epochs().sourceSite();
+  private CompletableFuture<?> requestAdmission(Request request, List<Integer> learners) {
+    String source = request.learner().epochs().sourceSite();
     return context
         .remoteCalls()
         .callSite(source, REQUEST_ADMISSION, request, TIMEOUT)
@@ -94,7 +98,7 @@ final class LearnerAdmission {
             verdict ->
                 verdict.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : applyVerdict(request, verdict.get(), learners));
+                    : applyVerdict(request.learner(), verdict.get(), learners));
   }
 
   private CompletableFuture<SiteMetadata> applyVerdict(
@@ -125,7 +129,8 @@ final class LearnerAdmission {
             });
   }
 
-  private CompletableFuture<Verdict> answerRequest(SiteReport learner) {
+  private CompletableFuture<Verdict> answerRequest(Request request) {
+    SiteReport learner = request.learner();
     return context
         .metadata()
         .readDocument()
@@ -140,19 +145,20 @@ final class LearnerAdmission {
             reports ->
                 context
                     .metadata()
-                    .updateDocument(document -> recordAdmission(document, learner, reports))
+                    .updateDocument(document -> recordAdmission(document, request, reports))
                     .thenApply(
                         document ->
                             new Verdict(
                                 SiteReport.create(
                                     context.getSiteName(), document, PartitionSummary.UNKNOWN),
-                                findRefusal(document, learner, reports))));
+                                findRefusal(document, request, reports))));
   }
 
   private SiteMetadata recordAdmission(
-      SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
+      SiteMetadata document, Request request, Map<String, SiteReport> reports) {
+    SiteReport learner = request.learner();
     SiteMetadata merged = context.getRules().mergeReports(document, reports.values());
-    if (findSafetyRefusal(merged, learner, reports) != null) {
+    if (findSafetyRefusal(merged, request, reports) != null) {
       return merged;
     }
     String name = learner.site();
@@ -177,8 +183,9 @@ final class LearnerAdmission {
   }
 
   private @Nullable WaitCause findRefusal(
-      SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
-    WaitCause refusal = findSafetyRefusal(document, learner, reports);
+      SiteMetadata document, Request request, Map<String, SiteReport> reports) {
+    SiteReport learner = request.learner();
+    WaitCause refusal = findSafetyRefusal(document, request, reports);
     return refusal != null || isAdditionStored(document, learner, reports)
         ? refusal
         : new WaitCause(
@@ -216,7 +223,8 @@ final class LearnerAdmission {
 
   /** Returns why the learner might serve older values than on its former disks, or null. */
   private @Nullable WaitCause findSafetyRefusal(
-      SiteMetadata document, SiteReport learner, Map<String, SiteReport> reports) {
+      SiteMetadata document, Request request, Map<String, SiteReport> reports) {
+    SiteReport learner = request.learner();
     String name = learner.site();
     SiteMember member = document.membership().findSite(name);
     long resetId = document.getSinkSettings(name).getResetId(Long.MAX_VALUE);
@@ -224,9 +232,10 @@ final class LearnerAdmission {
         || document.epoch() != learner.getPromise()
         || member == null
         || member.state() == SiteMember.State.REMOVED
-        || (resetId != 0 && resetId != learner.voterState().resetId())) {
+        || (resetId != 0 && resetId != request.appliedResetId())) {
       return new WaitCause(
-          "%s is a learner, and waits for the current epoch of its source".formatted(name), null);
+          "%s is a learner, and waits for the current epoch or reset of its source".formatted(name),
+          null);
     }
     if (needsNoConfirmation(document, learner)) {
       return null;

@@ -51,6 +51,7 @@ public final class SiteSupervisor {
     this.context = context;
     queries = new SiteQueries(context);
     gossip = new SiteGossip(context, node);
+    reportDeadlineNanos = context.control().computeDeadline(REPORT_DELAY);
     driver = new CandidacyDriver(context, queries);
     admission = new LearnerAdmission(context, queries);
     sampling = new BackgroundStep(context.control(), "the sample of the partitions");
@@ -118,6 +119,12 @@ public final class SiteSupervisor {
     SiteMetadata result = document;
     if (summary != null) {
       result = gossip.mergeReports(applySummary(result, summary), summary);
+      if (result.voterState().voter()
+          && !summary.hasLearner()
+          && summary.exactEpoch() == result.epoch()) {
+        // A partition on former disks serves again without an admission.
+        result = result.withVoterState(result.voterState().withWaitCause(null));
+      }
     }
     result = context.getRules().observeEpoch(result, observedEpoch, observedSource);
     if (summary == null || !result.epochs().isSource()) {

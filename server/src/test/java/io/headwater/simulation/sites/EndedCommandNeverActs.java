@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ final class EndedCommandNeverActs {
       return;
     }
     documentsBySiteId.put(document.siteId(), document);
-    checkSinks(site, previous, document);
+    checkSinks(site, document);
     checkNodes(site, previous, document);
     checkCandidacy(site, previous, document);
     // A change of source, or the removal of a site, ends its pause.
@@ -158,13 +159,23 @@ final class EndedCommandNeverActs {
     }
   }
 
-  /** Checks each change at the first site that applies it. A restore renumbers earlier changes. */
-  private void checkSinks(Site site, SiteMetadata previous, SiteMetadata document) {
+  /**
+   * Checks each change at the first site that applies it. A fork renumbers those of an empty site.
+   */
+  private void checkSinks(Site site, SiteMetadata document) {
     for (SiteEntry entry : document.sites()) {
-      SiteEntry before = previous.findSite(entry.name());
+      boolean renumbered =
+          additions.stream()
+              .anyMatch(
+                  addition ->
+                      addition.getKey().equals(entry.name())
+                          && addition.getValue()
+                              < SiteEntry.computeNextVersion(0, Epochs.getHighestEpoch(1))
+                          && SiteEntry.computeNextVersion(addition.getValue(), document.epoch())
+                              == entry.version());
       if (entry.version() > 0
           && additions.add(Map.entry(entry.name(), entry.version()))
-          && (before == null || !entry.equals(before.assignEpoch(document.epoch())))) {
+          && !renumbered) {
         checkAction(site, Action.ADD_SINK, entry.name());
       }
     }

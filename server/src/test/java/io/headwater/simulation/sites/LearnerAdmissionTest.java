@@ -78,9 +78,10 @@ final class LearnerAdmissionTest {
     assertLearner(sites.siteB, sites.siteC, Command.SINK_RESET);
     String epochId = sites.getStatus(sites.siteB).epochId();
 
-    sites.siteC.resetRequested = true;
-    sites.runCommand(
-        sites.siteB, site -> site.resetSink(sites.siteC.name, true, /* force= */ false));
+    Operator operator = sites.deployment.operator;
+    assertThat(
+            operator.awaitResult(operator.resetSink(sites.siteB, sites.siteC, /* force= */ false)))
+        .isPresent();
 
     assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
     assertThat(sites.getStatus(sites.siteB).epochId()).isEqualTo(epochId);
@@ -175,18 +176,38 @@ final class LearnerAdmissionTest {
   }
 
   @Test
-  void addedSiteServesNothingUntilTheOtherSinkHasStoredItsAddition() {
+  void newSiteServesNothingUntilTheOtherSinkHasStoredItsAddition() {
+    var twoSites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12));
+    twoSites.deployment.history.quorumOverridden = true;
+    twoSites.isolateSite(twoSites.siteC);
+    twoSites.deployment.startNodes();
+    int write = twoSites.writeKey(twoSites.siteA, twoSites.getKey(0));
+    twoSites.runCommand(
+        twoSites.siteA, site -> site.getMembership().removeSink(twoSites.siteC.name));
+    twoSites.connectOnly(twoSites.siteA, twoSites.siteC);
+
+    twoSites.runCommand(twoSites.siteA, site -> addSink(site, twoSites.siteC, /* force= */ false));
+    twoSites.runForSeconds(15);
+
+    assertThat(twoSites.getStatus(twoSites.siteC).waiting().cause())
+        .contains("has stored its addition");
+    twoSites.deployment.network.healAll();
+    assertThat(twoSites.readKey(twoSites.siteC, twoSites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
+  void siteWhoseResetWasWithdrawnIsAdmitted() {
+    Operator operator = sites.deployment.operator;
     sites.deployment.history.quorumOverridden = true;
+    sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntil(() -> !sites.getStatus(sites.siteC).voter());
     sites.runCommand(sites.siteA, site -> site.getMembership().removeSink(sites.siteC.name));
-    sites.wipeSite(sites.siteC);
-    sites.isolateSite(sites.siteB);
     sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ false));
-    sites.runForSeconds(15);
 
-    assertLearner(sites.siteA, sites.siteC, null);
+    sites.deployment.packets.filter = (_, _, _, _) -> false;
 
-    sites.deployment.network.healAll();
-    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
   }
 
   @Test

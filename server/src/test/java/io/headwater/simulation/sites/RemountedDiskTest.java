@@ -69,6 +69,13 @@ final class RemountedDiskTest {
   }
 
   @Test
+  void servesAfterAForcedPromotion() {
+    sites.forcePromotion(sites.siteC, 0);
+
+    assertThat(sites.getStatus(sites.siteC).acceptingWrites()).isTrue();
+  }
+
+  @Test
   void cannotBePromotedWithoutForce() {
     var promotion = sites.deployment.operator.promoteSite(sites.siteC, 0);
     sites.waitUntil(promotion::isDone);

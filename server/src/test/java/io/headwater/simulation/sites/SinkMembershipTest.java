@@ -37,7 +37,7 @@ final class SinkMembershipTest {
 
     sites.deployment.reconnectSite(sites.siteA);
     sites.runForSeconds(15);
-
+    assertThat(sites.getStatus(sites.siteA).source()).isEqualTo(sites.siteB.name);
     sites.promoteSite(sites.siteC, 0);
 
     assertThat(listSinks(sites.siteC)).containsExactly(sites.siteA.name, sites.siteB.name);
