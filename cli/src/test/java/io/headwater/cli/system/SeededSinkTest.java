@@ -60,8 +60,9 @@ class SeededSinkTest {
 
     assertThat(promotion.exitCode()).isNotZero();
     assertThat(promotion.errors())
-        .contains("seeded from a backup", "restore --as source", "another, empty site")
+        .contains("is a learner", "seeded", "--force")
         .doesNotContain("empty this site");
+    assertThat(deployment.getSiteStatus(SINK).required("role").asText()).isEqualTo("sink");
   }
 
   /** Empties the sink and restores the backup there, and leaves it paused with its link up. */
