@@ -21,8 +21,8 @@ Microseconds of the node's CPU time per request: one node, `valkey-benchmark` wi
 
 | Requests | Before | After |
 |---|---|---|
-| `GET`, pipelines of 16 | 3.75, 3.49, 3.75, 3.63 | 3.75, 4.01, 3.71 |
-| `SET`, pipelines of 16 | 13.05, 12.35, 12.40, 13.00 | 12.37, 13.28, 11.87 |
-| `GET`, no pipeline | 17.00, 17.75, 15.55, 16.65 | 16.90, 17.30, 17.80 |
+| `GET`, pipelines of 16 | 3.75, 3.49, 3.75, 3.63 | 3.75, 4.01, 3.71, 3.71 |
+| `SET`, pipelines of 16 | 13.05, 12.35, 12.40, 13.00 | 12.37, 13.28, 11.87, 13.18 |
+| `GET`, no pipeline | 17.00, 17.75, 15.55, 16.65 | 16.90, 17.30, 17.80, 16.35 |
 
 The differences are within the spread of the runs.
