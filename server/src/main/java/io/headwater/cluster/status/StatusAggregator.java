@@ -4,7 +4,9 @@ import io.headwater.cluster.model.Outage;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.SiteDirective;
@@ -142,13 +144,24 @@ public final class StatusAggregator {
         partitionCount,
         document.clusterVersion(),
         document.voterState().voter(),
-        document.findWaitCause(),
+        findWaitCause(),
         unavailable,
         List.copyOf(loadingCauses.keySet()),
         listOutages(loadingCauses, unavailable),
         nodes,
         // A document that lags the partitions may have missed a later promotion.
         promotion == null && epoch == directive.epoch() ? document.promotion() : promotion);
+  }
+
+  private @Nullable WaitCause findWaitCause() {
+    boolean behindSink =
+        samples.values().stream()
+            .anyMatch(
+                sample ->
+                    sample.fresh() && sample.status().loadingCause() == LoadingCause.BEHIND_SINK);
+    return behindSink && document.epochs().isSource()
+        ? new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE)
+        : document.findWaitCause();
   }
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
