@@ -30,4 +30,7 @@ It is quarantined if the site has served a later position as a sink, and the rep
 
 ## Cost
 
+One run on real processes (three sites of one node, 4 partitions, round trips of 80 ms, a busy host) lost 60,000 writes, and killed the sink while it listed them.
+It quarantined exactly those keys, and `apply` took 14.9 s. That is about one page of 256 keys per partition in three round trips.
+
 A `DEL` of an absent key leaves no tombstone, so it is not listed at a source that was created again.

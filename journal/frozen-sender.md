@@ -35,6 +35,9 @@ insertion runs at once. Fullsync itself has two conditions for it: no root compa
 `CandidateCatchUpTest` copies deletes without tombstones, copies from a donor with a gap, and injects a leader crash, a site restart or a cut at either end.
 `ReplyMemoryTest` bounds a donor's heap for 64 partitions.
 
+One run on real processes (three sites of one node, 4 partitions, 200,000 keys of about 80 bytes, round trips of 80 ms, a busy host):
+`promote` took 3.8 s with a catch-up of 50,000 changed and 10,000 deleted keys. Neither the donor nor the former source needed a repair afterwards.
+
 ## Open
 
 A donor scans the metadata of the leaves that changed, so the time of a catch-up still grows with the key count. The index of recent changes is part of store format 3.

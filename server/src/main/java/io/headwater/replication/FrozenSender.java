@@ -16,7 +16,6 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.stream.FrozenStream;
-import io.headwater.replication.stream.GroupRepairs;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +50,7 @@ final class FrozenSender {
     }
 
     void advanceSession() {
-      if (fullsync == null && new GroupRepairs(context).isSettled()) {
+      if (fullsync == null && context.isSettled()) {
         fullsync =
             new Fullsync(
                 context,

@@ -18,7 +18,6 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -257,7 +256,7 @@ final class LostWriteRequests {
 
   /** A partial list still has whole groups, because it has only whole slot groups. */
   private void requireCompleteList(WriteSelection selection) {
-    boolean listing = incidents.export != null && !new GroupRepairs(context).isSettled();
+    boolean listing = incidents.export != null && !context.isSettled();
     if (selection.partial() ? listing : LostWriteExporter.mayHaveUnlistedWrites(context)) {
       throw new RequestRefusedException(
           "this site has not finished rejoining its source; if no source can repair it, `list` and `discard` accept --partial");

@@ -9,7 +9,6 @@ import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.WriteSelection;
-import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.ArrayDeque;
@@ -162,8 +161,7 @@ public final class LostWriteDiscard {
 
   /** Fails the discard if a repair has listed a key that the operator cannot have seen. */
   private boolean checkListUnchanged() {
-    boolean unchanged =
-        incidents.countAllWrites() == initialRowCount && new GroupRepairs(context).isSettled();
+    boolean unchanged = incidents.countAllWrites() == initialRowCount && context.isSettled();
     if (!unchanged) {
       result.completeExceptionally(
           new RequestRefusedException(

@@ -10,7 +10,6 @@ import io.headwater.replication.state.Incident.Grouping;
 import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
-import io.headwater.replication.stream.GroupRepairs;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +54,7 @@ public final class LostWriteExporter {
   /** Ends the export in an entry of its own, if its last key is listed. */
   public static void finishExport(LeaderContext context) {
     ReplicationState state = context.state();
-    if (state.incidents.export != null
-        && !state.hasDivergence()
-        && new GroupRepairs(context).isSettled()) {
+    if (state.incidents.export != null && !state.hasDivergence() && context.isSettled()) {
       state.incidents.endExport();
       LostTransactions.deleteGroups(context);
       context.commitState(() -> {});

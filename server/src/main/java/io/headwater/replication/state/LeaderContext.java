@@ -52,6 +52,14 @@ public record LeaderContext(
     return getReplica().getAppliedState();
   }
 
+  /**
+   * Returns whether no rollback of a repair and no listing of diverged keys is pending or
+   * unapplied.
+   */
+  public boolean isSettled() {
+    return getPendingState().getState().isSettled() && getAppliedState().isSettled();
+  }
+
   public ReplicationConfig getConfig() {
     return site.config().get();
   }

@@ -22,8 +22,7 @@ public record GroupRepairs(LeaderContext context) {
    * fork or client write may begin.
    */
   public boolean isSettled() {
-    return context.getPendingState().getState().isSettled()
-        && context.getAppliedState().isSettled();
+    return context.isSettled();
   }
 
   /** Returns whether entries remain that roll back a discarded repair. */
