@@ -60,7 +60,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 23 | `SingleWritableSite` | Two sites with their link cut; runs with an emptied, added or removed site | No path connects the two sources, and promise 5 demands writes from each. A learner or a non-member passes no epoch on. `Convergence` checks those runs once the link is up. |
 | 24 | `AvailableSource` | 5 s after a fault in the source's own site; 7 s after a command that changes the source; a source on older disks that a sink has contradicted | An election, a drain, and row 15. |
 | 25 | `NoAnswerWithoutData` | A running node may stay ready for 2 s after the site's last disk is lost | It learns that from a timeout. It answers no request meanwhile. |
-| 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown | A node can crash after its request has left. The request's lease bounds the delay. |
+| 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown; everything after a rollback of a whole site | A node can crash after its request has left. The request's lease bounds the delay. A rollback undoes commands without one, and the site then learns them again from others. |
 | 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |
 
 ## Commands in the final phase

@@ -89,6 +89,11 @@ final class ReadKeyspace implements Keyspace {
     return metadataUncached;
   }
 
+  /** Returns the slot groups whose repair this read does not see. */
+  long getUnpublishedGroups() {
+    return state.getUnpublishedGroups();
+  }
+
   boolean hasCommittedState() {
     return !committedStates.isEmpty();
   }

@@ -6,7 +6,9 @@ import io.headwater.keyspace.Keyspace;
 public final class UnappliedReads {
   private UnappliedReads() {}
 
-  public static boolean readsUnappliedEntry(Keyspace keyspace) {
-    return keyspace instanceof ReadKeyspace reads && reads.hasCommittedState();
+  /** {@code unpublishedGroups} are the read's slot groups that no replica's store has published. */
+  public static boolean readsUnappliedEntry(Keyspace keyspace, long unpublishedGroups) {
+    return keyspace instanceof ReadKeyspace reads
+        && (reads.hasCommittedState() || (unpublishedGroups & ~reads.getUnpublishedGroups()) != 0);
   }
 }

@@ -7,6 +7,7 @@ import io.headwater.partition.read.UnappliedReads;
 import io.headwater.partition.write.UnappliedWrites;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.SlotGroups;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -154,7 +155,11 @@ final class ClientOperation implements Operation {
   @Override
   public void execute(Keyspace keyspace) {
     timeMillis = keyspace.getTimeMillis();
-    readUnappliedEntry = UnappliedReads.readsUnappliedEntry(keyspace);
+    readUnappliedEntry =
+        UnappliedReads.readsUnappliedEntry(
+            keyspace,
+            partitionLog.state.getUnpublishedGroups()
+                & SlotGroups.createMask(keys.getFirst().key.getSlotGroup()));
     entryIndex = UnappliedWrites.trackEntryIndex(keyspace);
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;

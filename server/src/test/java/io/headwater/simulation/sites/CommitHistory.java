@@ -225,20 +225,21 @@ final class CommitHistory {
     KeyHistory key = write.key;
     KeyHistory.Timeline timeline = key.getTimeline(site);
     SourceWrite previous = timeline.getCurrentWrite();
+    boolean readable = partitionLog.state.isServing() && !observation.quarantined();
     if (!write.equals(previous)) {
       log.traceEvent(() -> "commit %s has %s".formatted(partitionLog, write));
       if (!write.reflectsWrite(previous)) {
         silentLoss.recordDivergence(partitionLog, write);
         lostWrites.recordLostWrite(partitionLog, previous);
       }
-      timeline.moveTo(write, site, log.getNanoTime());
+      timeline.moveTo(write, readable, site, log.getNanoTime());
     }
     timeline.hasTombstone = observation.hasTombstone();
     if (observation.quarantined() != key.isQuarantined(site)) {
       recordQuarantineChange(partitionLog, key);
     }
-    timeline.readable = partitionLog.state.isServing() && !observation.quarantined();
-    if (timeline.readable) {
+    timeline.readable = readable;
+    if (readable) {
       timeline.states.getLast().hidden = false;
       MonotonicSinkReads.checkServedKey(partitionLog, key, log);
       replacedValues.checkServedKey(partitionLog, key);

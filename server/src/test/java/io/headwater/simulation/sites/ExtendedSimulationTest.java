@@ -18,15 +18,13 @@ final class ExtendedSimulationTest {
   @Test
   void keepsAllPromisesWithAllWritesAndCommands() {
     runUntilReached(
-        SimulationRun.FIRST_EXTENDED_SEED, "adopted records", "sinks added", "sinks removed");
+        SimulationRun.FIRST_EXTENDED_SEED, "lost writes listed", "sinks added", "sinks removed");
   }
 
   @Test
   void keepsAllPromisesWithReducedLimits() {
     runUntilReached(
-        SimulationRun.FIRST_REDUCED_LIMITS_SEED,
-        "offers with a further page",
-        "exclusive adoptions");
+        SimulationRun.FIRST_REDUCED_LIMITS_SEED, "lost writes repeated", "keys released");
   }
 
   @Test
@@ -36,6 +34,16 @@ final class ExtendedSimulationTest {
         "sources restored",
         "sinks restored",
         "runs with sinks left paused");
+  }
+
+  @Test
+  void keepsAllPromisesWithSinkChangesRestoresAndRollbacks() {
+    runUntilReached(
+        SimulationRun.FIRST_COMBINED_SEED,
+        "sinks removed",
+        "sources restored",
+        "promotions interrupted",
+        "rollbacks of a site");
   }
 
   private static void runUntilReached(long firstSeed, String... eventNames) {

@@ -61,8 +61,11 @@ final class KeyHistory {
       return states.getLast().write;
     }
 
-    /** Appends the states that lead to {@code next}, which are hidden unless it is a descendant. */
-    void moveTo(SourceWrite next, Site site, long nowNanos) {
+    /**
+     * Appends the states that lead to {@code next}. A replica may have served them if the key was
+     * readable, and on another branch only if it {@code staysReadable}.
+     */
+    void moveTo(SourceWrite next, boolean staysReadable, Site site, long nowNanos) {
       SourceWrite current = getCurrentWrite();
       SourceWrite ancestor = next.findCommonAncestor(current);
       boolean diverged = !ancestor.equals(current);
@@ -72,7 +75,7 @@ final class KeyHistory {
       for (SourceWrite write : next.listPathFrom(ancestor)) {
         if (!write.equals(current)) {
           write.recordReceipt(site, nowNanos);
-          states.add(new State(write, diverged || !readable));
+          states.add(new State(write, !readable || (diverged && !staysReadable)));
         }
       }
     }

@@ -85,7 +85,10 @@ final class RecoveryRunbook {
     return status.promotion() != null && status.promotion().revocable();
   }
 
-  /** The operator knows that a source has lost its disks; no status can tell that from a cut. */
+  /**
+   * The operator knows that a source has lost its disks or has older ones; no status can tell that
+   * from a cut.
+   */
   private WaitCause findMissingSource(SiteStatus status) {
     if (status.waiting() != null
         && status.waiting().requiredCommand() == WaitCause.Command.PROMOTE) {
@@ -93,7 +96,10 @@ final class RecoveryRunbook {
     }
     return deployment.sites.stream()
         .filter(site -> site.name.equals(status.source()) && site.dataLossNanos >= 0)
-        .filter(site -> !history.listLogs(site).stream().allMatch(PartitionLog::isSource))
+        .filter(
+            site ->
+                !history.listLogs(site).stream()
+                    .allMatch(log -> log.isSource() && log.state.isServing()))
         .map(site -> new WaitCause(site + " has lost its disks", WaitCause.Command.PROMOTE))
         .findFirst()
         .orElse(null);

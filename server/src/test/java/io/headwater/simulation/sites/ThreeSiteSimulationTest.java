@@ -20,18 +20,19 @@ final class ThreeSiteSimulationTest {
     Set<String> missingPaths =
         new TreeSet<>(
             List.of(
-                "adopted records",
-                "adopted deletes",
-                "offers with key lists",
+                "unforced forks checked",
+                "promotions interrupted",
+                "own writes lost",
+                "other writes lost",
+                "diverged keys refused",
+                "keys released",
                 "sketches",
-                "published staged changes",
                 "skips after an overflow",
                 "skips by the catch-up policy",
                 "sink resets",
                 "Raft snapshots installed",
-                "lost writes exported",
+                "lost writes listed",
                 "lost writes repeated",
-                "adoptions with a conflict",
                 "sums read",
                 "nodes added",
                 "nodes removed",
@@ -58,17 +59,17 @@ final class ThreeSiteSimulationTest {
 
   @Test
   void keepsAllPromisesDuringInterruptedTakeovers() {
-    long conflictCount =
+    long quarantinedKeyCount =
         LongStream.range(0, 8)
             .parallel()
             .map(
                 index ->
                     runSeed(SimulationRun.FIRST_TAKEOVER_SEED + index)
                         .log
-                        .getCount("adoptions with a conflict"))
+                        .getCount("keys quarantined"))
             .sum();
 
-    assertThat(conflictCount).isPositive();
+    assertThat(quarantinedKeyCount).isPositive();
   }
 
   /** Every seed above the fixed ones that has ever failed. */
