@@ -67,7 +67,7 @@ class ReplyMemoryTest {
             .toList();
     var entries =
         new ReachableBytes(
-            "io.headwater.(replication.(ReplicatedPartition|PartitionReplicator|state.LeaderContext)|partition.(Leader|LogEntry))");
+            "io.headwater.(replication.(ReplicatedPartition|PartitionReplicator|state.LeaderContext)|partition.(leader.(PartitionLeader|EntryBuilder)|log.PartitionEntry))");
     long[] peakBytes = {0};
     deployment.hosts.get(node).process.setSyncDelay(Duration.ofMillis(200));
 
