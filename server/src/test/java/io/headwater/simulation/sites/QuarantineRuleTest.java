@@ -201,6 +201,10 @@ final class QuarantineRuleTest {
     sites.waitUntilFollowing(sites.siteA, sites.siteB);
 
     sites.deployment.network.healAll();
+    // Site C refuses the connections of a site that it has removed.
+    var _ =
+        sites.deployment.operator.awaitResult(
+            sites.deployment.operator.addSink(sites.siteC, sites.siteB, /* force= */ false));
     sites.addSink(sites.siteB, sites.siteC, /* force= */ true);
     sites.waitUntilFollowing(sites.siteC, sites.siteB);
 

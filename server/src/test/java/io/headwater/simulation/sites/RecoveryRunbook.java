@@ -64,7 +64,7 @@ final class RecoveryRunbook {
       // A site outside the deployment of a promoted, removed site can still lack a source.
       WaitCause waiting = findMissingSource(statuses.get(site));
       if ((source == null || isRevocable(statuses.get(source))) && isDue(site, site, waiting)) {
-        promoteAnySite(waiting);
+        promoteAnySite(waiting, statuses);
         break;
       }
     }
@@ -138,7 +138,9 @@ final class RecoveryRunbook {
     } else if (isDue(sink, source, findUnlistedSource(report))) {
       // A site that has removed the source refuses its connections.
       requireCause(hasMembershipChange(), "sink add", report.progress().cause());
-      var _ = operator.awaitResult(operator.addSink(sink, source, /* force= */ false));
+      var _ =
+          operator.awaitResult(
+              operator.addSink(findOwnSource(sink, statuses), source, /* force= */ false));
       var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
     } else if (isDue(source, sink, report.waiting())) {
       String cause = report.waiting().cause();
@@ -155,9 +157,17 @@ final class RecoveryRunbook {
           requireCause(mayLackVoters(), "sink reset --force", cause);
           var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ true));
         }
-        case PROMOTE -> promoteAnySite(report.waiting());
+        case PROMOTE -> promoteAnySite(report.waiting(), statuses);
       }
     }
+  }
+
+  private Site findOwnSource(Site site, Map<Site, SiteStatus> statuses) {
+    return deployment.sites.stream()
+        .filter(
+            other -> statuses.containsKey(site) && other.name.equals(statuses.get(site).source()))
+        .findFirst()
+        .orElse(site);
   }
 
   private static WaitCause findUnlistedSource(SiteStatus.Sink report) {
@@ -181,7 +191,7 @@ final class RecoveryRunbook {
   }
 
   /** Tries each site without force, and forces one only if all have refused. */
-  private void promoteAnySite(WaitCause waiting) {
+  private void promoteAnySite(WaitCause waiting, Map<Site, SiteStatus> statuses) {
     requireCause(
         operator.hasFailedTakeover()
             || history.mayDiverge()
@@ -189,7 +199,8 @@ final class RecoveryRunbook {
         "promote",
         waiting.cause());
     Map<Site, String> refusals = new HashMap<>();
-    List<Site> candidates = new ArrayList<>(deployment.sites);
+    List<Site> candidates = new ArrayList<>(statuses.keySet());
+    candidates.removeIf(site -> statuses.get(site).acceptingWrites());
     Collections.shuffle(candidates, deployment.random);
     for (Site candidate : candidates) {
       refusals.put(candidate, findRefusal(operator.promoteSite(candidate, 0)));
