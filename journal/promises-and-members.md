@@ -39,7 +39,9 @@ metadata document (`PromiseRules`, `SourceRules`), and each step is a compare-an
 
 - The model's sink learns a promise only from its candidate. Here any member passes it on, so a source that reaches only a third site is fenced too.
 - A raise is refused if a site knows a higher epoch that is not withdrawn. That stands in for comparing positions, and needs no answers of partitions.
-- A site that has never been a voter is admitted without a round. After a restore into an empty deployment, that holds for all sinks.
+- A site that has never been a voter needs no reset, and no answer from others like it, so sites can start one by one. It does need the voters' answers:
+  a source that was cut off takes a site for new although its successor has admitted it.
+- A joining site becomes a member before it serves, and a majority of the others must have stored that. A seed of the simulation showed a promotion without force that lacked what such a site had served.
 
 ## Costs
 

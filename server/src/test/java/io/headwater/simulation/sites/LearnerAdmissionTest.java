@@ -190,9 +190,32 @@ final class LearnerAdmissionTest {
     twoSites.runForSeconds(15);
 
     assertThat(twoSites.getStatus(twoSites.siteC).waiting().cause())
-        .contains("has stored its addition");
+        .contains("serves no reads until");
     twoSites.deployment.network.healAll();
     assertThat(twoSites.readKey(twoSites.siteC, twoSites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
+  void deposedSourceDoesNotAdmitAnEmptiedSiteThatItHasNeverSeen() {
+    var started = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12));
+    KeyHistory writtenKey = started.getKey(0);
+    started.isolateSite(started.siteC);
+    started.deployment.startNodes();
+    started.replicateWrite(started.siteA, writtenKey, started.siteB);
+    started.connectOnly(started.siteB, started.siteC);
+    started.forcePromotion(started.siteB, 0);
+    int write = started.writeKey(started.siteB, writtenKey);
+    started.runForSeconds(10);
+    started.runCommand(
+        started.siteB, site -> site.getMembership().removeSink(started.siteA.name, true));
+    started.waitUntil(() -> started.readKey(started.siteC, writtenKey) == write);
+
+    started.wipeSite(started.siteC);
+    started.connectOnly(started.siteA, started.siteC);
+    started.runForSeconds(15);
+
+    assertThat(started.getStatus(started.siteC).waiting().cause())
+        .contains("until site-b confirms");
   }
 
   @Test

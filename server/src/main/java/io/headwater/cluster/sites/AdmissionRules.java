@@ -1,0 +1,210 @@
+package io.headwater.cluster.sites;
+
+import io.headwater.cluster.model.EpochRecord;
+import io.headwater.cluster.model.SinkSettings;
+import io.headwater.cluster.model.SinkSettings.Approval;
+import io.headwater.cluster.model.SiteMember;
+import io.headwater.cluster.model.SiteMembership;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.WaitCause;
+import io.headwater.record.Epochs;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the source with {@code document} admits {@code learner}, which is an exact copy.
+ *
+ * @param appliedResetId the reset that all partitions of the learner have begun, or 0
+ * @param reports by site, what the other members have reported after the learner's request
+ */
+record AdmissionRules(
+    SiteMetadata document,
+    SiteReport learner,
+    long appliedResetId,
+    Map<String, SiteReport> reports) {
+
+  /** Returns the members whose reports the decision needs. */
+  List<String> listRequiredReports() {
+    return isAdditionStored() ? listConfirmingMembers() : listOtherMembers();
+  }
+
+  /** Returns null if the learner is admitted. */
+  @Nullable WaitCause findRefusal() {
+    WaitCause refusal = findRegressionCause();
+    return refusal != null || isAdditionStored()
+        ? refusal
+        : createWaitCause(
+            "serves no reads until a majority of the other members has stored its addition", null);
+  }
+
+  /** Returns the document with the learner's membership or, if that is stored, its admission. */
+  SiteMetadata recordProgress() {
+    String name = learner.site();
+    SiteMembership membership = document.membership();
+    if (findRegressionCause() != null) {
+      return document;
+    }
+    if (membership.hasState(name, SiteMember.State.JOINING)) {
+      return membership.isCommitted() || getSettings().isForcedAddition()
+          ? document.withMembership(membership.changeState(name, SiteMember.State.MEMBER))
+          : document;
+    }
+    if (!isAdditionStored()) {
+      return document;
+    }
+    // The operator has accepted what this learner has served, and nothing else.
+    for (String other : listOtherEmptiedSites()) {
+      membership = membership.updateSite(other, site -> site.withReconciledEpoch(Epochs.NONE));
+    }
+    return document.withMembership(
+        membership.updateSite(
+            name,
+            site ->
+                site.withIncarnation(learner.incarnation()).withReconciledEpoch(document.epoch())));
+  }
+
+  /** Returns why the learner might serve older values than on its former disks, or null. */
+  private @Nullable WaitCause findRegressionCause() {
+    SiteMember member = document.membership().findSite(learner.site());
+    long resetId = getSettings().getResetId(Long.MAX_VALUE);
+    if (!document.epochs().isSource()
+        || document.epoch() != learner.getPromise()
+        || member == null
+        || member.state() == SiteMember.State.REMOVED
+        || (resetId != 0 && resetId != appliedResetId)) {
+      return createWaitCause("waits for the current epoch or reset of its source", null);
+    }
+    for (String other : listConfirmingMembers()) {
+      SiteReport report = reports.get(other);
+      if (report == null || report.getPromise() != document.epoch()) {
+        return createWaitCause(
+            "serves no reads until %s confirms the source's epoch. If that site is lost, run `sink remove %1$s` at the source"
+                .formatted(other),
+            null);
+      }
+    }
+    if (!hasLostDisks(learner)) {
+      return null;
+    }
+
+    Approval approval = getSettings().approval();
+    String forceCause = findForceCause(member);
+    if (forceCause != null && approval != Approval.FORCED_RESET) {
+      return createResetRequest(forceCause, WaitCause.Command.SINK_RESET_FORCE);
+    }
+    return approval != Approval.NONE || learner.voterState().resetAccepted() || isReconciled(member)
+        ? null
+        : createResetRequest(
+            "it has not been an exact copy since a forced promotion, a restore or a change of the members",
+            WaitCause.Command.SINK_RESET);
+  }
+
+  /**
+   * Returns the members that must confirm that the source's epoch is still the highest. A site that
+   * looks new may have been admitted by a later source, which was a voter of this one.
+   */
+  private List<String> listConfirmingMembers() {
+    if (hasLostDisks(learner)) {
+      return listOtherMembers();
+    }
+    return hasNeverVoted(learner.site())
+        ? listOtherMembers().stream().filter(site -> !hasNeverVoted(site)).toList()
+        : List.of();
+  }
+
+  /**
+   * Returns whether {@code site} may have forgotten what it has promised and served. That is not so
+   * if it was reset, or if only the reply to its admission in this epoch was lost.
+   */
+  private boolean hasLostDisks(SiteReport site) {
+    SiteMember member = document.membership().findSite(site.site());
+    if (member == null || member.incarnation() != site.incarnation()) {
+      return !hasNeverVoted(site.site());
+    }
+    return !site.voterState().resetAccepted()
+        && (site.isVoter() || member.reconciledEpoch() != document.epoch());
+  }
+
+  private boolean hasNeverVoted(String site) {
+    SiteMember member = document.membership().findSite(site);
+    return member != null && member.incarnation() == SiteMember.NO_INCARNATION;
+  }
+
+  private boolean isReconciled(SiteMember member) {
+    return member.reconciledEpoch() != Epochs.NONE
+        && document.epochs().listActiveEpochs().stream()
+            .filter(EpochRecord::forced)
+            .allMatch(record -> record.epoch() <= member.reconciledEpoch());
+  }
+
+  /** Returns why the other members' reports do not rule out a later source, or null if they do. */
+  private @Nullable String findForceCause(SiteMember member) {
+    List<String> emptiedSites = listOtherEmptiedSites();
+    if (!emptiedSites.isEmpty()) {
+      return emptiedSites.getFirst() + " has lost its data too";
+    }
+    // The learner's own addition may need its vote.
+    SiteMembership membership = document.membership();
+    return membership.hasPendingChange(document.epochs().sourceSinceEpoch())
+            && !membership.getLastChange().equals(member.changeRevision())
+        ? "no majority has stored the last change of the members"
+        : null;
+  }
+
+  /**
+   * Returns whether every promotion will know that the learner is a member. Otherwise one that
+   * needs no force could lack what it has served.
+   */
+  private boolean isAdditionStored() {
+    SiteMembership membership = document.membership();
+    SiteMember member = membership.findSite(learner.site());
+    if (member == null || member.state() != SiteMember.State.MEMBER) {
+      return false;
+    }
+    long storedCount =
+        listOtherMembers().stream()
+            .map(reports::get)
+            .filter(
+                report ->
+                    report != null
+                        && report.isVoter()
+                        && report.getPromise() == document.epoch()
+                        && !member.changeRevision().isAfter(report.membership().revision()))
+            .count();
+    return !member.changeRevision().isAfter(membership.committedRevision())
+        || getSettings().isForcedAddition()
+        || 2 * (storedCount + 1) > listOtherMembers().size() + 1;
+  }
+
+  private List<String> listOtherEmptiedSites() {
+    return reports.values().stream()
+        .filter(report -> report.hasLearner() && hasLostDisks(report))
+        .map(SiteReport::site)
+        .toList();
+  }
+
+  private List<String> listOtherMembers() {
+    return document.membership().listMembersExcept(document.sourceSite()).stream()
+        .filter(site -> !site.equals(learner.site()))
+        .toList();
+  }
+
+  private SinkSettings getSettings() {
+    return document.getSinkSettings(learner.site());
+  }
+
+  private WaitCause createResetRequest(String cause, WaitCause.Command command) {
+    return createWaitCause(
+        "may have served values that the source lacks, because %s. To accept that, run `sink reset %s --yes%s` at the source"
+            .formatted(
+                cause,
+                learner.site(),
+                command == WaitCause.Command.SINK_RESET_FORCE ? " --force" : ""),
+        command);
+  }
+
+  private WaitCause createWaitCause(String predicate, WaitCause.@Nullable Command command) {
+    return new WaitCause(learner.site() + " is a learner, and " + predicate, command);
+  }
+}
