@@ -38,6 +38,7 @@ metadata document (`PromiseRules`, `SourceRules`), and each step is a compare-an
 ## Differences from the model
 
 - The model's sink learns a promise only from its candidate. Here any member passes it on, so a source that reaches only a third site is fenced too.
+- Learners count toward a raise if no member is missing. Otherwise a sink that lost its disks after promising a raise, and promised it again, never got a stream.
 - A raise is refused if a site knows a higher epoch that is not withdrawn. That stands in for comparing positions, and needs no answers of partitions.
 - A site that has never been a voter needs no reset, and no answer from others like it, so sites can start one by one. It does need the voters' answers:
   a source that was cut off takes a site for new although its successor has admitted it.

@@ -23,7 +23,6 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,13 +113,13 @@ final class CandidacyDriver {
       return SiteQueries.collectResults(
               candidacy.expectedSites(),
               site -> queries.requestPromise(site, document),
-              replies -> isMajority(document, replies.values()))
+              replies -> hasRaiseQuorum(document, replies.values()))
           .thenCompose(
               replies ->
                   updateCandidacy(
                       listReports(replies),
                       current -> {
-                        if (isMajority(current, replies.values())) {
+                        if (hasRaiseQuorum(current, replies.values())) {
                           return current.raiseEpoch(candidacy.record());
                         }
                         // The source then plans the raise again, above this epoch or without a
@@ -134,14 +133,13 @@ final class CandidacyDriver {
                       }));
     }
 
-    private boolean isMajority(SiteMetadata document, Collection<PromiseReply> replies) {
-      Stream<String> voters =
+    private boolean hasRaiseQuorum(SiteMetadata document, Collection<PromiseReply> replies) {
+      return SourceRules.isRaiseQuorum(
+          document,
           replies.stream()
-              .filter(reply -> reply.refusal() == null && reply.report().isVoter())
-              .map(reply -> reply.report().site());
-      return document
-          .membership()
-          .isMajority(Stream.concat(Stream.of(context.getSiteName()), voters).toList());
+              .filter(reply -> reply.refusal() == null)
+              .map(PromiseReply::report)
+              .toList());
     }
 
     private CompletableFuture<?> requestFirstPromise(SiteMetadata document, Candidacy candidacy) {

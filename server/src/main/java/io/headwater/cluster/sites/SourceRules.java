@@ -84,13 +84,15 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     }
 
     long floor = Math.max(epochs.getSuccessorFloor(), Math.max(withdrawnEpoch, overriddenEpoch));
-    List<String> voters =
-        listVoters(
-            report ->
-                !report.epochs().isForeignTo(epochs)
-                    && report.epochs().mergeRecords(epochs.knownEpochs()).getLastActiveEpoch()
-                        == epochs.promise());
-    if (document.membership().isMajority(voters)) {
+    List<SiteReport> followers =
+        reports.stream()
+            .filter(
+                report ->
+                    !report.epochs().isForeignTo(epochs)
+                        && report.epochs().mergeRecords(epochs.knownEpochs()).getLastActiveEpoch()
+                            == epochs.promise())
+            .toList();
+    if (isRaiseQuorum(document, followers)) {
       EpochRecord record =
           createRecord(Epochs.createSuccessor(floor, context.random()), /* forced= */ false);
       List<String> peers = document.membership().listMembersExcept(context.getSiteName());
@@ -104,6 +106,21 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
             createRecord(
                 Epochs.createMinoritySuccessor(floor, context.random()), /* forced= */ true))
         : document;
+  }
+
+  /**
+   * Returns whether the source and the sites of {@code reports} rule out another source. Learners
+   * count only if no member is missing.
+   */
+  static boolean isRaiseQuorum(SiteMetadata document, List<SiteReport> reports) {
+    SiteMembership membership = document.membership();
+    Stream<String> voters =
+        reports.stream().filter(report -> !report.hasLearner()).map(SiteReport::site);
+    return membership.isMajority(Stream.concat(Stream.of(document.sourceSite()), voters).toList())
+        || reports.stream()
+            .map(SiteReport::site)
+            .toList()
+            .containsAll(membership.listMembersExcept(document.sourceSite()));
   }
 
   /** Returns the highest epoch that an operator has ordered the source to exceed. */

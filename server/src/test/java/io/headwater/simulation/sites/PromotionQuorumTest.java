@@ -89,6 +89,23 @@ final class PromotionQuorumTest {
   }
 
   @Test
+  void emptiedSiteOfTwoFollowsARatificationThatItHasPromisedOnItsFormerDisks() {
+    startSites(PARAMETERS.withSiteCount(2));
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    int write = sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.deployment.setLatency(sites.siteA, sites.siteB, 300);
+    sites.deployment.network.healAll();
+    sites.waitUntil(() -> sites.getStatus(sites.siteA).epochId().startsWith("2.ff"));
+
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteA);
+    sites.deployment.network.healAll();
+
+    assertThat(sites.readKey(sites.siteA, sites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
   void twoSitesDrainAReachableSource() {
     startSites(PARAMETERS.withSiteCount(2));
 
