@@ -32,3 +32,18 @@ Each ran once per case: it exited with 1 on release 0.2.0, and with 0 on 0.3.0, 
 
 - **No verdict.** It times out while waiting until `site-c` streams from `site-b` ([bug 7](bug-007-refilled-sink.md)).
 - **Replacement.** The copy in `known-issues/takeover` also runs `sink remove` for the former source at `site-b`, unless it has `--control`. It is an expected failure.
+
+## The `backup/` scripts after copy-then-fork
+
+All 18 exited with 0, in one run each, with their trigger and default options. Twelve ran unchanged. The other six ran as copies that keep the workload, the fault and the final check.
+The two new adaptations were not run against an earlier release.
+
+| Script | Adaptation |
+|---|---|
+| `import_evicts_origin_keys`, `import_skips_list_within_limit`, `origin_restart_during_import`, `paused_node_corrupts_completed_backup`, `two_damaged_backups_block_deletion`, `verify_passes_without_identity_file` | None |
+| `restore_of_backup_with_unreplicated_write`, `restored_source_serves_stale_reads`, `second_source_restore_refuses_sink`, `source_restore_with_two_sinks_rolls_back`, `upgrade_during_rejoin_blocks_lost_writes` | None |
+| `promotion_beside_two_newer_sinks` | None. It accepts a refusal, which its seeded sink gets as a learner. |
+| `link_reset_during_source_restore`, `sink_node_stop_during_source_restore`, `backup_during_adoption_omits_writes` | As above. The fault now falls into the candidate's catch-up. |
+| `restored_source_forgets_added_sink` | As above; the refusal must name `site-b`. |
+| `unreachable_sink_during_source_restore` | New. It expects the command to wait for the sink. The copy accepts a failure that contains `--ignore-site site-b`, and repeats the unchanged command after the link has healed. |
+| `seeded_sink_demotes_live_source` | New. The drill's `promote` at a site that is cut off gets `--force`. |

@@ -4,6 +4,7 @@ import static io.headwater.node.TakeoverScript.ABSENT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
@@ -79,6 +80,17 @@ class RestoreBesideGapTest {
 
     assertThat(sites.readKeys("a", deletedKey)).containsExactly(ABSENT);
     assertThat(sites.readKeys("b", deletedKey)).containsExactly(ABSENT);
+  }
+
+  @Test
+  void partlyRepairedSinkGivesNoBackup() {
+    startTwoSites(SMALL_QUEUE);
+    sites.cutSites("b");
+    writeLargeRecords("a");
+    sites.deployment.network.healAll();
+    crashSourceWhen("a", () -> sites.isPartlyRepaired("b"));
+
+    assertThatThrownBy(() -> sites.createBackup("b")).hasMessageContaining("until a fullsync");
   }
 
   @Test
