@@ -6,8 +6,11 @@ import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.EpochWindow;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +21,32 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 final class LossWindowTest {
   private final ScriptedSites sites = ScriptedSites.startSites(1);
+
+  @Test
+  void windowEndsAfterTheWritesThatAreInFlightAtTheFence() {
+    SiteNode source = sites.findLeader(sites.siteA);
+    // The new source's clock would otherwise extend the window.
+    source.jumpClock(Duration.ofHours(2).toMillis());
+    source.process.setSyncDelay(Duration.ofMillis(300));
+    sites.dropMessages(sites.siteB, SourceMessage.Stream.class);
+    var promotion = sites.deployment.operator.forcePromotion(sites.siteB, 1);
+    List<ClientOperation> writes = new ArrayList<>();
+    Instant lastReplyTime = Instant.MIN;
+
+    while (!promotion.isDone()) {
+      writes.add(
+          sites.deployment.clients.submitOperation(source, Kind.UPDATE, List.of(sites.getKey(0))));
+      Instant time = sites.getWallTime(sites.siteA);
+      sites.runForSeconds(0.02);
+      if (writes.removeIf(write -> write.succeeded)) {
+        lastReplyTime = time;
+      }
+    }
+
+    assertThat(lastReplyTime).isNotEqualTo(Instant.MIN);
+    assertThat(promotion.join().lossWindow().sourceFenced()).isTrue();
+    assertThat(promotion.join().lossWindow().end()).isAfterOrEqualTo(lastReplyTime);
+  }
 
   @Test
   void switchoverInheritsAProvisionalWindow() {

@@ -134,6 +134,29 @@ final class UnknownProgressTest {
         .isBefore(completeTime.minusSeconds(2));
   }
 
+  @Test
+  void lagOfALearnerIsUnknownOnceItHasPromisedAnotherEpoch() {
+    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(4));
+    Site siteD = sites.deployment.sites.getLast();
+    sites.removeSink(sites.siteA, siteD, /* force= */ false);
+    sites.wipeSite(siteD);
+    sites.splitSites(sites.siteA, siteD);
+    sites.runForSeconds(5);
+    sites.promoteSite(sites.siteB, 0);
+    Instant writeTime = sites.getWallTime(siteD);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    // The promotion has not waited for this site, which only the former source feeds.
+    var _ = sites.deployment.operator.addSink(sites.siteA, siteD, /* force= */ false);
+    sites.waitUntil(() -> sites.getStatus(siteD).upstream().completeThrough().isAfter(writeTime));
+
+    sites.dropMessages(siteD, SourceMessage.Open.class);
+    sites.splitSites();
+    var _ = sites.deployment.operator.addSink(sites.siteB, siteD, /* force= */ false);
+    sites.waitUntilEpochEntered(siteD, 2);
+
+    assertThat(sites.getStatus(siteD).upstream().completeThrough()).isBefore(writeTime);
+  }
+
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
     for (int index = 0; index < keyCount; index++) {
       sites.writeKey(source, sites.getKey(index));
