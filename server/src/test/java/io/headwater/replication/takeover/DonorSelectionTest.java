@@ -233,6 +233,22 @@ class DonorSelectionTest {
   }
 
   @Test
+  void copiesNothingFromAnInexactGroupThatIsAhead() {
+    var inexact = new Group(createPosition(1, 10), true, HistoryPosition.ZERO);
+    Map<String, PartitionAnswer> answers =
+        Map.of(
+            "b",
+            createSink(root, createPosition(1, 5)),
+            "c",
+            createAnswer(root, false, SlotGroupMap.createUniform(inexact)));
+
+    assertThat(
+            ((Choice) DonorSelection.selectDonors(createRequest("b", THREE_SITES, true), answers))
+                .copies())
+        .isEmpty();
+  }
+
+  @Test
   void ignoresOtherDeploymentsAndSitesOutsideTheMembership() {
     Map<String, PartitionAnswer> answers =
         Map.of(

@@ -226,6 +226,35 @@ final class FailureScenarioTest {
     assertThat(sites.tryRead(sites.siteA, sites.getKey(0))).isTrue();
   }
 
+  @Test
+  void sourceOnOlderDisksHasNoVoteAfterItsPromise() {
+    var sites = startSourceBehindSiteB();
+    sites.dropMessages(sites.siteA, SourceMessage.Open.class);
+
+    sites.promoteSite(sites.siteB, 0);
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(5);
+
+    assertThat(sites.requireRefusedPromotion(sites.siteC)).contains("site-a is a learner");
+  }
+
+  /** A later promotion need not keep what only a learner has confirmed. */
+  @Test
+  void formerSourceServesNoReadsAfterItsPromiseToALearner() {
+    var sites = ScriptedSites.startSites(1);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.isolateSite(sites.siteB);
+    sites.wipeSite(sites.siteC);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(15);
+    sites.dropMessages(sites.siteA, SourceMessage.Open.class);
+
+    sites.forcePromotion(sites.siteC, 1);
+    sites.waitUntilEpochEntered(sites.siteA, 2);
+
+    assertThat(sites.tryRead(sites.siteA, sites.getKey(0))).isFalse();
+  }
+
   private static ScriptedSites startSourceBehindSiteB() {
     var sites = ScriptedSites.startSites(1);
     sites.isolateSite(sites.siteC);

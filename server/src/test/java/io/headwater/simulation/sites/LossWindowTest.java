@@ -6,7 +6,6 @@ import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.EpochWindow;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,14 +27,18 @@ final class LossWindowTest {
     // The new source's clock would otherwise extend the window.
     source.jumpClock(Duration.ofHours(2).toMillis());
     source.process.setSyncDelay(Duration.ofMillis(300));
-    sites.dropMessages(sites.siteB, SourceMessage.Stream.class);
-    var promotion = sites.deployment.operator.forcePromotion(sites.siteB, 1);
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    // A packet of the new epoch would stop its writes before the fence.
+    sites.dropMessages(sites.siteA, SourceMessage.class);
+    sites.deployment.reconnectSite(sites.siteA);
     List<ClientOperation> writes = new ArrayList<>();
     Instant lastReplyTime = Instant.MIN;
 
-    while (!promotion.isDone()) {
+    for (int step = 0; step < 500; step++) {
       writes.add(
-          sites.deployment.clients.submitOperation(source, Kind.UPDATE, List.of(sites.getKey(0))));
+          sites.deployment.clients.submitOperation(
+              source, ClientOperation.Kind.UPDATE, List.of(sites.getKey(0))));
       Instant time = sites.getWallTime(sites.siteA);
       sites.runForSeconds(0.02);
       if (writes.removeIf(write -> write.succeeded)) {
@@ -44,8 +47,11 @@ final class LossWindowTest {
     }
 
     assertThat(lastReplyTime).isNotEqualTo(Instant.MIN);
-    assertThat(promotion.join().lossWindow().sourceFenced()).isTrue();
-    assertThat(promotion.join().lossWindow().end()).isAfterOrEqualTo(lastReplyTime);
+    sites.deliverAllMessages();
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+    LossWindow window = getReport(sites.siteB).lossWindow();
+    assertThat(window.sourceFenced()).isTrue();
+    assertThat(window.end()).isAfterOrEqualTo(lastReplyTime);
   }
 
   @Test

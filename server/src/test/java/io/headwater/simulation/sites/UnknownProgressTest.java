@@ -149,9 +149,7 @@ final class UnknownProgressTest {
     var _ = sites.deployment.operator.addSink(sites.siteA, siteD, /* force= */ false);
     sites.waitUntil(() -> sites.getStatus(siteD).upstream().completeThrough().isAfter(writeTime));
 
-    sites.dropMessages(siteD, SourceMessage.Open.class);
-    sites.splitSites();
-    var _ = sites.deployment.operator.addSink(sites.siteB, siteD, /* force= */ false);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
     sites.waitUntilEpochEntered(siteD, 2);
 
     assertThat(sites.getStatus(siteD).upstream().completeThrough()).isBefore(writeTime);
