@@ -162,12 +162,18 @@ public record PromotionReport(
                 windowsByEpoch.merge(
                     window.epoch(), EpochWindow.convertWindow(window), EpochWindow::mergeWith));
 
+    List<RemovedSite> removedSites = listRemovedSites(promotions.values());
     // A window that is inherited in only some partitions counts in all of them.
     Instant start =
         Stream.concat(
                 partitions.stream().map(Partition::start),
                 windowsByEpoch.values().stream()
-                    .filter(window -> !empty && window.closed() && !window.inherited())
+                    .filter(window -> !empty && !window.inherited())
+                    .filter(
+                        window ->
+                            window.closed()
+                                || removedSites.stream()
+                                    .noneMatch(removed -> removed.site().equals(window.source())))
                     .map(EpochWindow::start))
             .min(Comparator.naturalOrder())
             .orElseThrow();
@@ -188,7 +194,7 @@ public record PromotionReport(
         new LossWindow(start, Instant.ofEpochMilli(endMillis), fenced),
         List.copyOf(windowsByEpoch.values()),
         unansweredSites,
-        listRemovedSites(promotions.values()),
+        removedSites,
         List.copyOf(partitions));
   }
 

@@ -6,6 +6,7 @@ import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.EpochWindow;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,0 +1,43 @@
+package io.headwater.cluster.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.state.ReplicationStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PromotionReportTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossWindowSpansAWindowThatOnlySomePartitionsInherit(boolean closed) {
+    var inherited =
+        new ReplicationStatus.LossWindow(
+            1, "a", 100, 300, /* closed= */ true, /* inherited= */ true);
+    var current =
+        new ReplicationStatus.LossWindow(1, "a", 200, 300, closed, /* inherited= */ false);
+    var promotions =
+        new TreeMap<>(Map.of(0, createPromotion(400, inherited), 1, createPromotion(200, current)));
+
+    PromotionReport report = PromotionReport.createForecast(2, List.of(), null, promotions);
+
+    assertThat(report.windows().getFirst().inherited()).isFalse();
+    assertThat(report.lossWindow().start()).isEqualTo(Instant.ofEpochMilli(100));
+  }
+
+  private static ReplicationStatus.Promotion createPromotion(
+      long startMillis, ReplicationStatus.LossWindow window) {
+    return new ReplicationStatus.Promotion(
+        "a",
+        startMillis,
+        startMillis,
+        400,
+        window.closed(),
+        window.inherited(),
+        Map.of(),
+        List.of(window));
+  }
+}
