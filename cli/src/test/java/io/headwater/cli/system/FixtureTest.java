@@ -63,6 +63,14 @@ class FixtureTest {
       assertThat(rebuild.required("damaged_replica_count").asInt()).isZero();
       assertThat(rebuild.required("keys_read").asInt()).isEqualTo(expectedData.size());
     }
+
+    String epochOption =
+        "--epoch=" + runAdmin(SOURCE, "lost-writes list").findValue("epoch").asInt();
+    CommandResult applied =
+        deployment.runAdmin(
+            SOURCE, "lost-writes", "apply", "--yes", "--overwrite", "--json", epochOption);
+    assertThat(applied.parseJson().required("pre_upgrade_count").asInt()).isOne();
+    assertThat(applied.errors()).contains("1 applied keys were lost before an upgrade");
   }
 
   @ParameterizedTest
