@@ -30,6 +30,11 @@ insertion runs at once. Fullsync itself has two conditions for it: no root compa
 - **A key without metadata is sent as a tombstone at the group's horizon**, not at the position. With the position, the receiver could not tell it from
   a delete after the fork, and listed each lost creation as superseded.
 
+## A livelock
+
+A learner that was promoted during its first fullsync held unverified records from after the donor's position. The rule that a repair never replaces
+a newer record kept them, so the hashes never became equal. A simulation seed found it. A version after the donor's position now counts as outside its history (`LearnerCandidateTest`).
+
 ## Tests
 
 `CandidateCatchUpTest` copies deletes without tombstones, copies from a donor with a gap, and injects a leader crash, a site restart or a cut at either end.

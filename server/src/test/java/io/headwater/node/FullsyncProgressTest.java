@@ -130,7 +130,8 @@ class FullsyncProgressTest {
 
     assertThat(streaming).isTrue();
     sites.assertConvergence("b-1");
-    assertThat(deployment.getStatus("b-1").sinks().getFirst().fullsyncKeysSent()).isEqualTo(2);
+    // The ratification of the epoch discards the first, unpublished repair of the large key.
+    assertThat(deployment.getStatus("b-1").sinks().getFirst().fullsyncKeysSent()).isEqualTo(3);
   }
 
   private static boolean isStreaming(SitePair sites, String sourceNode) {

@@ -283,6 +283,8 @@ class QuarantineTest {
       addSink();
     }
     sites.writeKeys("a", "changed=8");
+    sites.writeKeys("a", "temporary=8");
+    sites.writeKeys("a", "temporary");
     sites.runForSeconds(10);
     assertThat(sites.readKeys("c", "changed")).containsExactly("8");
     deployment.network.healAll();
@@ -294,8 +296,7 @@ class QuarantineTest {
     if (startsMarker) {
       sites.removeSink("a", "c");
     }
-    sites.writeKeys("a", "newer=1");
-    sites.writeKeys("a", "newer=2");
+    List.of(0, 1, 2, 2).forEach(value -> sites.writeKeys("a", "newer=" + value));
     sites.setSinkPaused("a", "b", false);
     deployment.network.healAll();
 
@@ -303,7 +304,7 @@ class QuarantineTest {
     sites.waitUntilStreaming("a");
 
     assertQuarantined("changed");
-    assertThat(sites.listGroups("c", LOST)).containsExactly("changed");
+    assertThat(sites.listGroups("c", LOST)).containsExactly("changed", "temporary");
     assertThat(sites.readKeys("c", "kept", "newer")).containsExactly("5", "2");
   }
 

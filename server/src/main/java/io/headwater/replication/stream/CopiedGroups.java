@@ -37,7 +37,8 @@ public record CopiedGroups(
 
   @Override
   public boolean containsVersion(int group, Version version) {
-    return !context.state().isDivergent(group, version);
+    // A learner's group without a position can hold any version, and has no divergence.
+    return !version.isAfter(position) && !context.state().isDivergent(group, version);
   }
 
   @Override

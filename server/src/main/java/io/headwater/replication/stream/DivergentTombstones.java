@@ -77,10 +77,15 @@ public final class DivergentTombstones {
             .filter(target::hasGap)
             .mapToObj(target::getCommonPosition)
             .reduce(position, Version::min);
-    if (commonPosition.epoch() != position.epoch()) {
+    // A marker separates two lineages within one epoch.
+    long endEpoch =
+        IntStream.range(0, Key.SLOT_GROUP_COUNT)
+            .filter(group -> context.state().groups.getValue(group).divergence() != null)
+            .mapToLong(group -> context.getPositions().getPosition(group).getEpoch() + 1)
+            .reduce(position.epoch(), Math::max);
+    if (commonPosition.epoch() < endEpoch) {
       pending = true;
-      batches.runAfterCommit(
-          () -> readPage(commonPosition.getNext(), new byte[0], position.epoch()));
+      batches.runAfterCommit(() -> readPage(commonPosition.getNext(), new byte[0], endEpoch));
       batches.requireEntry();
       batches.commitBatch();
     }

@@ -24,6 +24,6 @@ final class PurgedDeleteTest {
     var result = sites.deployment.operator.applyLostWrites(sites.siteA, /* overwrite= */ false);
     sites.runForSeconds(5);
 
-    assertThat(result).isCompletedWithValue(new ApplyResult(0, 1, 0, 0));
+    assertThat(result).isCompletedWithValue(new ApplyResult(0, 2, 0, 0));
   }
 }
