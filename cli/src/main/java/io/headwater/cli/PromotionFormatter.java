@@ -25,7 +25,7 @@ final class PromotionFormatter {
     text.append(formatEpochWindows(report)).append(formatRemovedSites(report));
     if (!report.path("unanswered_sites").isEmpty()) {
       text.append(
-          "Not heard from: %s. A promotion that only such a site knows has no window yet.%n"
+          "Not heard from, or emptied since: %s. A forced promotion that only such a site has known has no window.%n"
               .formatted(
                   report
                       .path("unanswered_sites")

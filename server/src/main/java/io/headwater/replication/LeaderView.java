@@ -164,7 +164,8 @@ public final class LeaderView {
         if (sink.isConfirmedBy(sinkNames, position)) {
           yield sinkNames;
         }
-        yield getAppliedState().coverage.getCompletePosition(position).equals(position)
+        yield sinkNames.contains(localSite)
+                && getAppliedState().coverage.getCompletePosition(position).equals(position)
             ? Set.of(localSite)
             : Set.of();
       }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param rootEpoch the first epoch of the deployment, which identifies it; {@link Epochs#NONE} if
  *     unknown
  * @param knownEpochs in ascending order; only withdrawn ones exceed {@code promise}
- * @param unansweredSites the members that have not answered since this site's fork
+ * @param unansweredSites the members, as of this site's fork, that have not answered since with the
+ *     disks that they had before it
  */
 public record EpochState(
     long promise,
@@ -27,7 +28,7 @@ public record EpochState(
     long rootEpoch,
     List<EpochRecord> knownEpochs,
     @Nullable Candidacy candidacy,
-    List<String> unansweredSites) {
+    List<SiteMember> unansweredSites) {
   /** Older epochs are dropped. Their loss windows stay in the histories of the partitions. */
   private static final int MAX_KNOWN_EPOCH_COUNT = 64;
 
@@ -180,7 +181,7 @@ public record EpochState(
         promise, sourceSite, sourceSinceEpoch, value, knownEpochs, candidacy, unansweredSites);
   }
 
-  public EpochState withUnansweredSites(List<String> value) {
+  public EpochState withUnansweredSites(List<SiteMember> value) {
     return new EpochState(
         promise, sourceSite, sourceSinceEpoch, rootEpoch, knownEpochs, candidacy, value);
   }

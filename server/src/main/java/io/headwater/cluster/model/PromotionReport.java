@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *     stored
  * @param lossWindow spans {@code windows}, except those of removed sites and earlier promotions
  * @param windows one for each known epoch that the new history cuts short or omits
- * @param unansweredSites the members that may know further epochs
+ * @param unansweredSites the members that may know further epochs, or may have forgotten them with
+ *     their disks
  * @param unfencedRemovedSites the open windows of sites that are not members
  */
 public record PromotionReport(
@@ -113,7 +114,7 @@ public record PromotionReport(
         /* dryRun= */ false,
         null,
         epochs.isRevocable(),
-        epochs.unansweredSites(),
+        epochs.unansweredSites().stream().map(SiteMember::name).toList(),
         promotions);
   }
 

@@ -38,6 +38,13 @@ public record SiteMember(
     return new SiteMember(name, state, Version.ZERO, NO_INCARNATION, Epochs.NONE);
   }
 
+  /** Returns whether the site, which now has {@code currentIncarnation}, has lost its disks. */
+  public boolean isReplacedBy(long currentIncarnation) {
+    return incarnation != NO_INCARNATION
+        && incarnation != UNKNOWN_INCARNATION
+        && incarnation != currentIncarnation;
+  }
+
   public SiteMember withState(State value, Version revision) {
     return new SiteMember(name, value, revision, incarnation, reconciledEpoch);
   }

@@ -51,6 +51,34 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
     return 2 * members.stream().filter(names::contains).count() > members.size();
   }
 
+  /**
+   * Returns whether {@code names} commit the last change. An addition also needs a majority of the
+   * previous members, because either of two sites can be promoted alone.
+   */
+  public boolean isCommitQuorum(Collection<String> names) {
+    Version lastChange = getLastChange();
+    List<String> previous =
+        sites.stream()
+            .filter(site -> site.state() == State.MEMBER)
+            .filter(
+                site ->
+                    !site.changeRevision().isAfter(committedRevision)
+                        || !site.changeRevision().equals(lastChange))
+            .map(SiteMember::name)
+            .toList();
+    return isMajority(names)
+        && (previous.isEmpty()
+            || 2 * previous.stream().filter(names::contains).count() > previous.size());
+  }
+
+  /** Returns whether {@code name} is a member that every promotion without force will know. */
+  public boolean isCommittedMember(String name) {
+    SiteMember site = findSite(name);
+    return site != null
+        && site.state() == State.MEMBER
+        && !site.changeRevision().isAfter(committedRevision);
+  }
+
   /** Returns whether {@code name} is a member here, or has become one since in {@code other}. */
   public boolean acceptsSite(String name, SiteMembership other) {
     SiteMember known = findSite(name);

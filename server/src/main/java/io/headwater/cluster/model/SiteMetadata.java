@@ -128,6 +128,9 @@ public record SiteMetadata(
         sourceSite(),
         epochs.sourceSinceEpoch(),
         drain != null,
+        membership.sites().stream()
+            .anyMatch(
+                site -> findSite(site.name()) == null && membership.isCommittedMember(site.name())),
         listRemoteSites().stream()
             .map(this::getSinkSettings)
             .map(
@@ -136,7 +139,7 @@ public record SiteMetadata(
                         site.name(),
                         site.paused(),
                         site.getResetId(epoch()),
-                        membership.isMember(site.name())))
+                        membership.isCommittedMember(site.name())))
             .toList(),
         epochs.listActiveEpochs().stream().map(EpochRecord::toKnownEpoch).toList());
   }

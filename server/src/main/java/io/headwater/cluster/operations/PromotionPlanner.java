@@ -149,7 +149,7 @@ final class PromotionPlanner {
     }
     return PromotionReport.createForecast(
         plan.candidacy().getEpoch(),
-        quorum.listUnansweredSites(),
+        quorum.listUnansweredSites().stream().map(SiteMember::name).toList(),
         refusal == null ? null : refusal.message(),
         forecasts);
   }

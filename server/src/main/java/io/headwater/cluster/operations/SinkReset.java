@@ -48,6 +48,11 @@ record SinkReset(
     return report != null && report.hasLearner() && isSinkFollowing();
   }
 
+  /** A fullsync would not release such a key. */
+  boolean hasQuarantinedKey() {
+    return report != null && report.partitions().hasQuarantinedKey();
+  }
+
   /** Lets the learner be admitted, whatever it has served on its former disks. */
   SiteMetadata approveAdmission(SiteMetadata document, boolean force) {
     WaitCause waitCause = report == null ? null : report.voterState().waitCause();
@@ -93,6 +98,7 @@ record SinkReset(
         && !report.hasLearner()
         && !report.epochs().isForeignTo(document.epochs())
         && report.getPromise() <= document.epoch()
+        && report.partitions().exactEpoch() != document.epoch()
         && (member == null || member.reconciledEpoch() < document.epochs().sourceSinceEpoch())
         && partitions.stream()
             .noneMatch(status -> status.loadingCause() == LoadingCause.BEHIND_SINK);

@@ -259,7 +259,7 @@ public final class SiteOperations {
     // A learner that follows this source holds nothing else, however many keys it counts.
     boolean learner = reset.isSinkFollowingAsLearner();
     report.requireConsent(confirmed, force || learner);
-    if (!force && !learner && reset.isSinkFollowing()) {
+    if (!force && !learner && reset.isSinkFollowing() && !reset.hasQuarantinedKey()) {
       return startFullsync(sink).thenApply(_ -> report);
     }
     // The revision orders this site's resets; the random bits tell them from other sites'.

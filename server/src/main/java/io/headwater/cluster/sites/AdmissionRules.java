@@ -172,7 +172,7 @@ record AdmissionRules(
                         && report.getPromise() == document.epoch()
                         && !member.changeRevision().isAfter(report.membership().revision()))
             .count();
-    return !member.changeRevision().isAfter(membership.committedRevision())
+    return membership.isCommittedMember(learner.site())
         || getSettings().isForcedAddition()
         || 2 * (storedCount + 1) > listOtherMembers().size() + 1;
   }

@@ -79,9 +79,13 @@ public record PromiseRules(String localSite) {
     return result;
   }
 
-  /** Takes {@code reported} if it has a higher revision. */
+  /** Takes {@code reported} if it has a higher revision, or has been committed since. */
   public static SiteMetadata mergeMembership(SiteMetadata document, SiteMembership reported) {
-    return reported.revision().isAfter(document.membership().revision())
+    SiteMembership own = document.membership();
+    boolean newlyCommitted =
+        reported.revision().equals(own.revision())
+            && reported.committedRevision().isAfter(own.committedRevision());
+    return newlyCommitted || reported.revision().isAfter(own.revision())
         ? document.withMembership(reported)
         : document;
   }

@@ -4,6 +4,7 @@ import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.EpochState;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.record.Epochs;
 import io.headwater.replication.takeover.DonorSelection;
@@ -105,9 +106,14 @@ public final class PromotionQuorum {
     return answers.keySet().stream().filter(site -> !site.equals(candidate)).toList();
   }
 
-  public List<String> listUnansweredSites() {
-    return membership.listMembersExcept(candidate).stream()
-        .filter(site -> !answers.containsKey(site))
+  /** Returns the members that have not answered, or have lost their disks and what those knew. */
+  public List<SiteMember> listUnansweredSites() {
+    return membership.sites().stream()
+        .filter(site -> site.state() == SiteMember.State.MEMBER && !site.name().equals(candidate))
+        .filter(
+            site ->
+                !(answers.get(site.name()) instanceof SiteAnswer answer)
+                    || site.isReplacedBy(answer.report().incarnation()))
         .toList();
   }
 

@@ -40,7 +40,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
             report ->
                 report.getPromise() == document.epoch()
                     && report.membership().revision().equals(current.revision()));
-    if (!membership.isCommitted() && membership.isMajority(confirmingSites)) {
+    if (!membership.isCommitted() && membership.isCommitQuorum(confirmingSites)) {
       membership = membership.markCommitted();
     }
 
@@ -168,7 +168,12 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     result =
         result.withEpochs(
             epochs.withUnansweredSites(
-                epochs.unansweredSites().stream().filter(name -> !name.equals(site)).toList()));
+                epochs.unansweredSites().stream()
+                    .filter(
+                        member ->
+                            !member.name().equals(site)
+                                || member.isReplacedBy(report.incarnation()))
+                    .toList()));
     boolean awaitsReset =
         override != null
             && override.resetId() != 0

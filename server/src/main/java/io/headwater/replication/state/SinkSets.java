@@ -15,6 +15,7 @@ public final class SinkSets {
     return directive.remoteSites().stream()
         .filter(SiteDirective.RemoteSite::member)
         .map(site -> site.name().equals(directive.sourceSite()) ? localSite : site.name())
+        .filter(name -> directive.member() || !name.equals(localSite))
         .collect(Collectors.toUnmodifiableSet());
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code Epochs.NONE}. A partition that is the source in that epoch or a later one raises its
  *     epoch to {@code epoch}, and keeps accepting writes.
  * @param draining whether the source refuses writes to prepare a switchover
+ * @param member like that of {@link RemoteSite}, for this site
  * @param remoteSites all other sites of the deployment
  * @param knownEpochs in ascending order, the epochs through {@code epoch} that a site may have
  *     forked
@@ -24,6 +25,7 @@ public record SiteDirective(
     String sourceSite,
     long sourceSinceEpoch,
     boolean draining,
+    boolean member,
     List<RemoteSite> remoteSites,
     List<KnownEpoch> knownEpochs) {
   /**
@@ -32,8 +34,7 @@ public record SiteDirective(
    * @param paused whether the source sends it nothing
    * @param resetId 0, or a new value to permit one overwrite of that site's data, whatever its
    *     history
-   * @param member false while the site joins; it then counts toward no majority, and its epochs are
-   *     ignored
+   * @param member false until a majority has stored its addition; a promotion may overlook it
    */
   public record RemoteSite(String name, boolean paused, long resetId, boolean member) {}
 

@@ -219,6 +219,38 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void readdedSiteIsNoMemberUntilTheOtherOfTwoSitesHasStoredThat() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteB);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(10);
+
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteC).member()).isFalse();
+
+    sites.deployment.network.healAll();
+    sites.waitUntil(() -> sites.getSinkStatus(sites.siteA, sites.siteC).member());
+  }
+
+  @Test
+  void resetOfAStreamingSinkReleasesItsQuarantinedKeys() {
+    sites.isolateSite(sites.siteB);
+    sites.replicateWrite(sites.siteA, key, sites.siteC);
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+    assertThat(sites.isDiverged(sites.siteC, key)).isTrue();
+    Operator operator = sites.deployment.operator;
+
+    assertThat(
+            operator.awaitResult(operator.resetSink(sites.siteB, sites.siteC, /* force= */ false)))
+        .isPresent();
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+  }
+
+  @Test
   void siteWhoseResetWasWithdrawnIsAdmitted() {
     Operator operator = sites.deployment.operator;
     sites.deployment.history.quorumOverridden = true;

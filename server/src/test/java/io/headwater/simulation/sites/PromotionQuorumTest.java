@@ -51,6 +51,20 @@ final class PromotionQuorumTest {
   }
 
   @Test
+  void siteThatReturnsWithoutItsDisksStaysUnanswered() {
+    startSites(PARAMETERS);
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteB);
+    sites.promoteSite(sites.siteC, 0);
+
+    sites.wipeSite(sites.siteB);
+    sites.checkConvergence();
+
+    assertThat(sites.getStatus(sites.siteC).promotion().unansweredSites())
+        .containsExactly("site-b");
+  }
+
+  @Test
   void pausedSinkVotesAndSendsItsGroups() {
     startSites(PARAMETERS);
     int write = writeOnlyTo(sites.siteC);

@@ -200,6 +200,7 @@ final class QuarantineRuleTest {
     sites.deployment.healLink(sites.siteA, sites.siteB);
     sites.waitUntilFollowing(sites.siteA, sites.siteB);
 
+    sites.removeSink(sites.siteB, sites.siteC, /* force= */ false);
     sites.deployment.network.healAll();
     // Site C refuses the connections of a site that it has removed.
     var _ =
