@@ -51,9 +51,10 @@ public record EpochState(
   /** Returns whether this site is the source in an epoch that no majority has promised. */
   public boolean isRevocable() {
     EpochRecord current = findRecord(promise);
-    return current != null && current.legacy()
-        ? current.forced()
-        : promise != Epochs.NONE && !Epochs.hasMajorityLevel(promise);
+    if (current != null && current.legacy()) {
+      return current.forced();
+    }
+    return promise != Epochs.NONE && !Epochs.hasMajorityLevel(promise);
   }
 
   /** Returns whether {@code site} was the last source, and has promised an epoch in vain. */

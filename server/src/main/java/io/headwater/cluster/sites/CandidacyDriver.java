@@ -262,10 +262,12 @@ final class CandidacyDriver {
               results ->
                   context.getPartitions().stream()
                       .filter(
-                          partition ->
-                              !(results.values().get(partition) instanceof TakeoverStatus status
-                                  && status.source()
-                                  && status.replication().epoch() == epoch))
+                          partition -> {
+                            TakeoverStatus status = results.values().get(partition);
+                            return status == null
+                                || !status.source()
+                                || status.replication().epoch() != epoch;
+                          })
                       .toList());
     }
 

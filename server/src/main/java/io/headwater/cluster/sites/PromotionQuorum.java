@@ -111,9 +111,10 @@ public final class PromotionQuorum {
     return membership.sites().stream()
         .filter(site -> site.state() == SiteMember.State.MEMBER && !site.name().equals(candidate))
         .filter(
-            site ->
-                !(answers.get(site.name()) instanceof SiteAnswer answer)
-                    || site.isReplacedBy(answer.report().incarnation()))
+            site -> {
+              SiteAnswer answer = answers.get(site.name());
+              return answer == null || site.isReplacedBy(answer.report().incarnation());
+            })
         .toList();
   }
 
@@ -210,8 +211,9 @@ public final class PromotionQuorum {
     SortedMap<String, PartitionAnswer> result = new TreeMap<>();
     answers.forEach(
         (site, answer) -> {
-          if (answer.partitions().get(partition) instanceof PartitionAnswer present) {
-            result.put(site, present);
+          PartitionAnswer partitionAnswer = answer.partitions().get(partition);
+          if (partitionAnswer != null) {
+            result.put(site, partitionAnswer);
           }
         });
     return result;
