@@ -100,6 +100,8 @@ final class PromotionCoordinator {
   }
 
   /**
+   * Decides what the command has to do.
+   *
    * @param admitsLearner whether this source is promoted again, because a partition has lost its
    *     data or was restored
    */

@@ -93,6 +93,8 @@ public final class SiteSupervisor {
   }
 
   /**
+   * Takes the steps that are due.
+   *
    * @param resumeSource promotes this site. It runs if the site was the source until it promised an
    *     epoch that is now withdrawn.
    */

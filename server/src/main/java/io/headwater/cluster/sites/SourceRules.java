@@ -164,14 +164,17 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
       return result;
     }
 
+    // Only after its handshakes do the partitions have the windows of that site's epochs.
     EpochState epochs = result.epochs();
+    boolean repaired = report.partitions().exactEpoch() == document.epoch();
     result =
         result.withEpochs(
             epochs.withUnansweredSites(
                 epochs.unansweredSites().stream()
                     .filter(
                         member ->
-                            !member.name().equals(site)
+                            !repaired
+                                || !member.name().equals(site)
                                 || member.isReplacedBy(report.incarnation()))
                     .toList()));
     boolean awaitsReset =
@@ -183,7 +186,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     }
 
     SiteMembership membership = result.membership();
-    boolean exact = !report.hasLearner() && report.partitions().exactEpoch() == document.epoch();
+    boolean exact = repaired && !report.hasLearner();
     if (exact
         && !report.partitions().hasQuarantinedKey()
         && report.membership().revision().equals(membership.revision())) {
