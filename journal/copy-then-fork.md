@@ -55,8 +55,10 @@ The simulation found these errors in the first version:
 | A window that one partition had inherited and another had not was outside `loss_window`. | 200000132 | It counts in all partitions. |
 | A learner kept its lag at a promise, but no promotion waits for a learner. | 200000012 | It forgets its lag. |
 | A sink kept its lag if a forced epoch had the same source site. That site had been emptied, and continued a rival's branch. | 500000083 | Every forced epoch makes lag unknown until the next mark. |
+| A fenced source trusted the last acknowledgement of its successor, which had been emptied and refilled after its fork. | 551000227 | A learner's or a forced site's acknowledgement bounds nothing. |
 
-The seeds are those of the commit at which each was found.
+One case remains: a site whose disks all go back can forget a promise, follow the deposed source, and keep that lag when it promises again (500003018).
+Only forgetting the lag at every promise would cover it, and each switchover would then report a lag since 1970. The seeds are those of the commit at which each was found.
 
 ## Cost of a long history
 

@@ -224,12 +224,11 @@ public final class EpochTransitions {
             && !state.source.isBehindSink();
     SourceTime time = context.readSourceTime();
     closeOwnPeriod(context);
-    // A site forks only after its last acknowledgement to this source.
+
     state.sink.completeThroughMillis =
         listLaterEpochs(state, directive)
             .filter(known -> !known.sourceSite().equals(state.sourceSite))
-            .map(known -> state.source.sinks.get(known.sourceSite()))
-            .mapToLong(record -> record == null ? 0 : record.completeThroughMillis)
+            .mapToLong(known -> getEarliestForkMillis(state, known))
             .reduce(time.wallMillis(), Math::min);
     state.sink.sourceTime = time;
     state.sink.sourceClockLeadMillis = 0;
@@ -258,6 +257,15 @@ public final class EpochTransitions {
             drained
                 ? partition.withRole(PartitionRole.SINK, partition.position())
                 : partition.beginRejoining());
+  }
+
+  /**
+   * Returns 0 if the time is unknown. A site forks only after its last acknowledgement, unless it
+   * has been emptied since. It is then a learner, or no member knows its epoch.
+   */
+  private static long getEarliestForkMillis(ReplicationState state, KnownEpoch known) {
+    SinkRecord record = state.source.sinks.get(known.sourceSite());
+    return record == null || record.learner || known.forced() ? 0 : record.completeThroughMillis;
   }
 
   private static void closeOwnPeriod(LeaderContext context) {

@@ -24,35 +24,39 @@ final class LossWindowTest {
 
   @Test
   void windowEndsAfterTheWritesThatAreInFlightAtTheFence() {
-    SiteNode source = sites.findLeader(sites.siteA);
+    var slow = ScriptedSites.startSites(3);
+    Site siteA = slow.siteA;
     // The new source's clock would otherwise extend the window.
-    source.jumpClock(Duration.ofHours(2).toMillis());
-    source.process.setSyncDelay(Duration.ofMillis(300));
-    sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteB, 0);
+    siteA.nodes.forEach(node -> node.jumpClock(Duration.ofHours(2).toMillis()));
+    slow.deployment.forEachHostPair(
+        siteA,
+        siteA,
+        (from, to) ->
+            slow.deployment.network.setLatency(from, to, Duration.ofMillis(50), Duration.ZERO));
+    slow.isolateSite(siteA);
+    slow.promoteSite(slow.siteB, 0);
     // A packet of the new epoch would stop its writes before the fence.
-    sites.dropMessages(sites.siteA, SourceMessage.class);
-    sites.deployment.reconnectSite(sites.siteA);
+    slow.dropMessages(siteA, SourceMessage.class);
+    slow.deployment.reconnectSite(siteA);
     List<ClientOperation> writes = new ArrayList<>();
     Instant lastReplyTime = Instant.MIN;
 
-    for (int step = 0; step < 500; step++) {
+    for (int step = 0; step < 300; step++) {
       writes.add(
-          sites.deployment.clients.submitOperation(
-              source, ClientOperation.Kind.UPDATE, List.of(sites.getKey(0))));
-      Instant time = sites.getWallTime(sites.siteA);
-      sites.runForSeconds(0.02);
+          slow.deployment.clients.submitOperation(
+              slow.findLeader(siteA), ClientOperation.Kind.UPDATE, List.of(slow.getKey(0))));
+      Instant time = slow.getWallTime(siteA);
+      slow.runForSeconds(0.01);
       if (writes.removeIf(write -> write.succeeded)) {
         lastReplyTime = time;
       }
     }
+    slow.deliverAllMessages();
+    slow.waitUntilFollowing(siteA, slow.siteB);
 
-    assertThat(lastReplyTime).isNotEqualTo(Instant.MIN);
-    sites.deliverAllMessages();
-    sites.waitUntilFollowing(sites.siteA, sites.siteB);
-    LossWindow window = getReport(sites.siteB).lossWindow();
+    LossWindow window = slow.getStatus(slow.siteB).promotion().lossWindow();
     assertThat(window.sourceFenced()).isTrue();
-    assertThat(window.end()).isAfterOrEqualTo(lastReplyTime);
+    assertThat(lastReplyTime).isBetween(window.start(), window.end());
   }
 
   @Test

@@ -155,6 +155,26 @@ final class UnknownProgressTest {
     assertThat(sites.getStatus(siteD).upstream().completeThrough()).isBefore(writeTime);
   }
 
+  @Test
+  void formerSourceTrustsNoAcknowledgementOfASiteThatWasEmptiedAfterItsFork() {
+    var sites = ScriptedSites.startSites(1);
+    sites.splitSites(sites.siteA);
+    sites.runForSeconds(5);
+    sites.promoteSite(sites.siteB, 0);
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.replicateWrite(sites.siteB, sites.getKey(0), sites.siteC);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteB);
+    sites.connectOnly(sites.siteA, sites.siteB);
+    sites.waitUntil(
+        () -> sites.getSinkProgress(sites.siteA, sites.siteB).completeThrough().isAfter(writeTime));
+
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.waitUntilEpochEntered(sites.siteA, 2);
+
+    assertThat(sites.getStatus(sites.siteA).upstream().completeThrough()).isBefore(writeTime);
+  }
+
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
     for (int index = 0; index < keyCount; index++) {
       sites.writeKey(source, sites.getKey(index));
