@@ -165,11 +165,11 @@ final class SinkTracker {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
 
+    if (record.aheadOfSource && pendingResetId != 0) {
+      record.aheadOfSource = false;
+      context.commitState(() -> {});
+    }
     if (enabled && findSession() == null && context.getNanoTime() - nextOpenNanos >= 0) {
-      if (record.aheadOfSource && pendingResetId != 0) {
-        record.aheadOfSource = false;
-        context.commitState(() -> {});
-      }
       contact = new InSession(new OutboundSession(context, this, pendingResetId));
     }
     switch (contact) {
@@ -208,10 +208,9 @@ final class SinkTracker {
     answer = hasAnswered() ? answer : new Accepted();
     lag.checkForLostData(reply.completePosition());
     // A sink that is about to be reset counts as empty, as in its next Hello.
-    var _ =
-        getPendingResetId() == 0
-            ? checkPosition(reply.runId(), reply.position())
-            : checkPosition(0, Version.ZERO);
+    if (getPendingResetId() == 0) {
+      var _ = checkPosition(reply.runId(), reply.position());
+    }
     // A paused sink may follow a rival, and one of the two must be fenced.
     if (!context.state().takeover.isOwnEpoch(reply.position().epoch())) {
       context.announceEpoch(name);

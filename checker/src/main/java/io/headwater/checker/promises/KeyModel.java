@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
   /**
-   * The content of a key that has not been written since a promotion. Adoption may change it at any
-   * time; other checkers constrain what it can be.
+   * The content of a key that has not been written since a promotion. Other checkers constrain what
+   * it can be.
    */
   static final String INHERITED = "?";
 
