@@ -54,6 +54,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 17 | | A reply that a fault delayed past the end, if the commit precedes it | A process can be paused between its last check and the `write` to the socket. |
 | 18 | `LagNeverUnderstated` | A source's report between the loss of a sink's disks and its first contact with the empty sink; its reports about a sink on older disks | During a cut, no message distinguishes such a sink from an intact one. The sink's own reports are checked. |
 | 19 | | Writes that precede the rollback of their source | As row 15. |
+| 19a | | A sink's own report after the rollback of its disks, for an epoch that forked before that and that it has not streamed since | It had promised that epoch, and has forgotten it. Its disks equal those of a sink that was never asked and whose lag still holds. Forgetting the lag at every promise would report 1970 in each switchover. |
 | 20 | | Clock jumps up to `ClockOffset.MAX_ERROR_MILLIS` | A process measures a jump by reading two clocks in turn, which has that error. The former tolerance for whole jumps is gone. |
 | 21 | `MajoritySourceWins` | Runs with a membership change, lost disks or `--above-epoch` | *Model*; `--above-epoch` exists to outrank a source. |
 | 22 | `AtomicTransactions`, `SafeLostWriteRecovery` | Sums and replacements by `lost-writes apply --overwrite` | The option is defined to replace part of a newer transaction. |
@@ -78,4 +79,4 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 
 It sees only replies, so it exempts a former source while it rejoins, a reset sink, and the keys that were quarantined when its
 operator ran `discard`. It accepts `-DIVERGED` and a `sink reset` only after `promote --force`. Positions cannot order two
-branches there, so it compares counters and lists by value. Its exemption for reported conflicts is deleted.
+branches there, so it compares counters and lists by value. A window is final only once `unanswered_sites` is empty (row 14). Its exemption for reported conflicts is deleted.

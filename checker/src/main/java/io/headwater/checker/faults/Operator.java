@@ -129,7 +129,7 @@ public record Operator(
             report.required("epoch").asInt(),
             startMicros,
             recorder.getTimeMicros(),
-            StatusMonitor.parseLossWindow(report.required("loss_window")),
+            StatusMonitor.parseLossWindow(report),
             report
                 .required("partitions")
                 .valueStream()

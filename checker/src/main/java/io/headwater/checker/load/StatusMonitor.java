@@ -39,11 +39,16 @@ public final class StatusMonitor implements AutoCloseable {
     return Recorder.convertToMicros(Instant.parse(time.asText()));
   }
 
-  public static Event.LossWindow parseLossWindow(JsonNode window) {
+  /**
+   * Returns the window of a promotion's {@code report}. It is not final while a member has not
+   * answered, because that site may have been promoted by force.
+   */
+  public static Event.LossWindow parseLossWindow(JsonNode report) {
+    JsonNode window = report.required("loss_window");
     return new Event.LossWindow(
         parseTimeMicros(window.required("start")),
         parseTimeMicros(window.required("end")),
-        window.required("source_fenced").asBoolean());
+        window.required("source_fenced").asBoolean() && report.path("unanswered_sites").isEmpty());
   }
 
   /**
@@ -92,7 +97,7 @@ public final class StatusMonitor implements AutoCloseable {
                     .map(sink -> parseProgress(sink.required("name").asText(), sink))
                     .toList(),
             promotion.path("epoch").asInt() == epoch && promotion.has("loss_window")
-                ? parseLossWindow(promotion.required("loss_window"))
+                ? parseLossWindow(promotion)
                 : null));
     return status;
   }

@@ -30,9 +30,11 @@ final class DiskFaults {
     this.repairs = repairs;
   }
 
-  /** Replaces all nodes of {@code site} by empty ones, if another site has its data. */
+  /** Replaces all nodes of {@code site} by empty ones, if another member has its data. */
   void loseSite(Site site) {
-    boolean hasIntactPeer = deployment.getOtherSites(site).stream().anyMatch(this::isIntact);
+    boolean hasIntactPeer =
+        deployment.getOtherSites(site).stream()
+            .anyMatch(other -> isIntact(other) && !other.membershipChanged);
     if (mayLoseData(site) || (!majorityLost && hasIntactPeer && random.nextInt(3) == 0)) {
       reinstallSite(site);
     }

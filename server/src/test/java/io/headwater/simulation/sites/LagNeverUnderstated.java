@@ -122,6 +122,14 @@ final class LagNeverUnderstated {
             .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
   }
 
+  /** A sink on older disks may have promised the epoch of {@code write}, and forgotten that. */
+  private static boolean mayHaveForgottenEpoch(
+      PartitionHistory partition, Site sink, SourceWrite write) {
+    long epoch = write.version.epoch();
+    return partition.epochs.get(epoch).forkNanos <= sink.rollbackNanos
+        && partition.logs.get(sink.index).position.epoch() < epoch;
+  }
+
   /** {@code report} is null if {@code sink} reports on itself. */
   private void checkProgress(
       Site reporter,
@@ -156,7 +164,8 @@ final class LagNeverUnderstated {
               epoch.findLastWrite(key).findAcknowledgedWrite(timeNanos - toleranceNanos);
           if (write != null
               && !write.precedesRollback()
-              && !write.isReceivedBy(partition.logs.get(sink.index))) {
+              && !write.isReceivedBy(partition.logs.get(sink.index))
+              && !mayHaveForgottenEpoch(partition, sink, write)) {
             reportViolation(
                 "%s reports state=%s (%s) and completeness through %.3f s in epoch=%s for %s, which lacks %s, acknowledged at %.3f s"
                     .formatted(
