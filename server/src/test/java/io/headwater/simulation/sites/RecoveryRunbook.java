@@ -214,7 +214,8 @@ final class RecoveryRunbook {
         var _ = operator.awaitResult(operator.discardLostWrites(candidate, /* partial= */ true));
         return;
       }
-      if (refusal.contains("--force")) {
+      // A source on older disks takes itself for the source, so only force promotes it again.
+      if (refusal.contains("--force") || candidate.rollbackNanos >= 0) {
         requireCause(mayLackVoters(), "promote --force", refusal);
         int aboveEpoch = refusal.contains("--above-epoch") ? history.getHighestEpochNumber() : 0;
         if (findRefusal(operator.forcePromotion(candidate, aboveEpoch)) == null) {
