@@ -27,6 +27,8 @@ insertion runs at once. Fullsync itself has two conditions for it: no root compa
 - **No timeout.** The first version failed the catch-up after 15 s of silence. The promotion already repeats its choice with fresh answers, so that was a second mechanism for one job.
 - **Unfinished groups are rolled back when the choice or the leader changes.** Their records would be valid hints, but whether a replaced key is a lost write
   was decided against the earlier donor. Held groups stay.
+- **A hold names the branch, not only the version.** After a rollback, two donors can be at one version with different data. This was found by reading.
+- **No message carries a tombstone horizon.** Hashes do not cover tombstones, so a repair may omit any, and the receiver's horizon becomes the repaired position.
 - **A key without metadata is sent as a tombstone at the group's horizon**, not at the position. With the position, the receiver could not tell it from
   a delete after the fork, and listed each lost creation as superseded.
 

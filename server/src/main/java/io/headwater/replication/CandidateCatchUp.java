@@ -10,7 +10,6 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.session.StreamLiveness;
-import io.headwater.replication.state.HeldGroup;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.replication.takeover.DonorSelection.Copy;
@@ -143,8 +142,7 @@ final class CandidateCatchUp {
   private long findMissingGroups(Copy copy) {
     long missingGroups = SlotGroups.NONE;
     for (int slotGroup : SlotGroups.listGroups(copy.slotGroups())) {
-      HeldGroup held = repairs.findHeldGroup(slotGroup);
-      if (held == null || !held.position().equals(copy.position().version())) {
+      if (!copy.position().equals(repairs.findHeldPosition(slotGroup))) {
         missingGroups |= SlotGroups.createMask(slotGroup);
       }
     }
@@ -174,11 +172,7 @@ final class CandidateCatchUp {
             copy,
             channel,
             new CopySession(
-                context,
-                channel,
-                copy.position().version(),
-                missingGroups,
-                () -> reopenAfter(REOPEN_DELAY)),
+                context, channel, copy.position(), missingGroups, () -> reopenAfter(REOPEN_DELAY)),
             new StreamLiveness(context, channel.getLink()),
             channel.getLink().getConnectionNumber());
   }

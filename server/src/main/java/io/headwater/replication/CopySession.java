@@ -4,6 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
@@ -31,11 +32,11 @@ final class CopySession implements InboundPipeline.Handler {
   CopySession(
       LeaderContext context,
       SessionChannel channel,
-      Version position,
+      HistoryPosition position,
       long groups,
       Runnable onClosed) {
     this.channel = channel;
-    this.position = position;
+    this.position = position.version();
     this.onClosed = onClosed;
     var scope = new SessionScope(context);
     var batches = new InboundBatches(scope);

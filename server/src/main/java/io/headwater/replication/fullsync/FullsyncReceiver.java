@@ -78,7 +78,7 @@ public final class FullsyncReceiver {
     if (!check.binding()) {
       sendCheckReply(check, equal ? null : List.of());
     } else if (equal) {
-      target.recordEquality(range, check.tombstoneHorizon());
+      target.recordEquality(range);
       sendCheckReply(check, null);
     } else {
       target.recordDifference(range);

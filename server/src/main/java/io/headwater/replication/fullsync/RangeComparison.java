@@ -63,8 +63,7 @@ final class RangeComparison {
             range,
             context.getStore().summarizeLeaves(range).hash(),
             binding,
-            insertion.getPosition(),
-            context.getTombstoneHorizon());
+            insertion.getPosition());
     var sent =
         new SentCheck(
             range,

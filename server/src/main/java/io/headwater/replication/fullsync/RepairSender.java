@@ -388,8 +388,7 @@ final class RepairSender {
     Chunk chunk = request.chunk;
     BitSet repairedKeys = new BitSet();
     repairs.keySet().forEach(repairedKeys::set);
-    SourceMessage message =
-        new SourceMessage.Repair(request.id, repairedKeys, context.getTombstoneHorizon());
+    SourceMessage message = new SourceMessage.Repair(request.id, repairedKeys);
     Packet packet =
         window.sendPacket(message, List.copyOf(repairs.values()), SiteLink.Traffic.REPAIR);
     requests.countPacket(packet, repairs.size());

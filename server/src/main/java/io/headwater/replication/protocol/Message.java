@@ -65,9 +65,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case VERSION_REQUEST ->
           new SourceMessage.VersionRequest(
               reader.readVarint(), reader.readBitSet(), reader.readVarintAsInt());
-      case REPAIR ->
-          new SourceMessage.Repair(
-              reader.readVarint(), reader.readBitSet(), Version.readFrom(reader));
+      case REPAIR -> new SourceMessage.Repair(reader.readVarint(), reader.readBitSet());
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(
               reader.readBoolean(), reader.readBitSet(), Version.readFrom(reader));

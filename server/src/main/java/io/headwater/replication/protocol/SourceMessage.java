@@ -153,15 +153,8 @@ public sealed interface SourceMessage extends Message {
    *
    * @param binding whether the range loses its gap if it is equal, and otherwise gets one
    * @param position the stream position, or that of a {@link SinkMessage.CopyRequest}
-   * @param tombstoneHorizon the sender may lack the tombstones through this position
    */
-  record Check(
-      long requestId,
-      LeafRange range,
-      RecordHash hash,
-      boolean binding,
-      Version position,
-      Version tombstoneHorizon)
+  record Check(long requestId, LeafRange range, RecordHash hash, boolean binding, Version position)
       implements SourceMessage {
     static Check readFrom(ByteReader reader) {
       return new Check(
@@ -169,7 +162,6 @@ public sealed interface SourceMessage extends Message {
           LeafRange.readFrom(reader),
           RecordHash.readFrom(reader),
           reader.readBoolean(),
-          Version.readFrom(reader),
           Version.readFrom(reader));
     }
 
@@ -178,7 +170,6 @@ public sealed interface SourceMessage extends Message {
       range.writeTo(writer.writeEnum(Type.CHECK).writeVarint(requestId));
       hash.writeTo(writer);
       position.writeTo(writer.writeBoolean(binding));
-      tombstoneHorizon.writeTo(writer);
     }
   }
 
@@ -230,12 +221,10 @@ public sealed interface SourceMessage extends Message {
    * Gives, as its statements, the state at the stream position of the {@code repairedKeys} of an
    * {@link VersionRequest}.
    */
-  record Repair(long requestId, BitSet repairedKeys, Version tombstoneHorizon)
-      implements SourceMessage {
+  record Repair(long requestId, BitSet repairedKeys) implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      tombstoneHorizon.writeTo(
-          writer.writeEnum(Type.REPAIR).writeVarint(requestId).writeBitSet(repairedKeys));
+      writer.writeEnum(Type.REPAIR).writeVarint(requestId).writeBitSet(repairedKeys);
     }
   }
 

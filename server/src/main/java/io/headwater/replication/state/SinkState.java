@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SourceTime;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +25,7 @@ public final class SinkState {
   public long resetId;
 
   /** The slot groups that a candidate has copied and verified, and publishes with its fork. */
-  public final NavigableMap<Integer, HeldGroup> heldGroups = new TreeMap<>();
+  public final NavigableMap<Integer, HistoryPosition> heldGroups = new TreeMap<>();
 
   void readFrom(ByteReader reader) {
     completeThroughMillis = reader.readVarint();
@@ -33,7 +34,7 @@ public final class SinkState {
     runId = reader.readLong();
     resetId = reader.readVarint();
     reader
-        .readList(input -> Map.entry(input.readVarintAsInt(), HeldGroup.readFrom(input)))
+        .readList(input -> Map.entry(input.readVarintAsInt(), HistoryPosition.readFrom(input)))
         .forEach(group -> heldGroups.put(group.getKey(), group.getValue()));
   }
 

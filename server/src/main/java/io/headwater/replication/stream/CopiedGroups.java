@@ -5,8 +5,8 @@ import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.session.InboundBatches;
-import io.headwater.replication.state.HeldGroup;
 import io.headwater.replication.state.LeaderContext;
 
 /**
@@ -15,11 +15,11 @@ import io.headwater.replication.state.LeaderContext;
  * that data to the next promotion.
  */
 public record CopiedGroups(
-    LeaderContext context, InboundBatches batches, Version position, long groups)
+    LeaderContext context, InboundBatches batches, HistoryPosition position, long groups)
     implements RepairTarget {
   @Override
   public Version getPosition() {
-    return position;
+    return position.version();
   }
 
   @Override
@@ -38,7 +38,7 @@ public record CopiedGroups(
   @Override
   public boolean containsVersion(int group, Version version) {
     // A learner's group without a position can hold any version, and has no divergence.
-    return !version.isAfter(position) && !context.state().isDivergent(group, version);
+    return !version.isAfter(position.version()) && !context.state().isDivergent(group, version);
   }
 
   @Override
@@ -47,10 +47,9 @@ public record CopiedGroups(
   }
 
   @Override
-  public void recordEquality(LeafRange range, Version tombstoneHorizon) {
+  public void recordEquality(LeafRange range) {
     requireCopied(range);
-    new GroupRepairs(context)
-        .holdGroups(range.getSlotGroups(), new HeldGroup(position, tombstoneHorizon));
+    new GroupRepairs(context).holdGroups(range.getSlotGroups(), position);
     batches.requireEntry();
   }
 

@@ -5,7 +5,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.SlotGroups;
 import io.headwater.replication.lostwrites.DivergedKeys;
-import io.headwater.replication.state.HeldGroup;
+import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.state.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ public record GroupRepairs(LeaderContext context) {
   }
 
   /** Returns null unless the unpublished state of {@code group} has been verified by its hash. */
-  public @Nullable HeldGroup findHeldGroup(int group) {
+  public @Nullable HistoryPosition findHeldPosition(int group) {
     return context.state().sink.heldGroups.get(group);
   }
 
@@ -61,7 +61,7 @@ public record GroupRepairs(LeaderContext context) {
     UndoLog.publishGroups(context.leader(), groups);
   }
 
-  void holdGroups(long groups, HeldGroup held) {
+  void holdGroups(long groups, HistoryPosition held) {
     for (int group : SlotGroups.listGroups(groups)) {
       context.state().sink.heldGroups.put(group, held);
     }

@@ -23,7 +23,7 @@ public interface RepairTarget {
   default void requireRepairable(Key key) {}
 
   /** The hash of {@code range}, with its unpublished changes, equals the sender's. */
-  void recordEquality(LeafRange range, Version tombstoneHorizon);
+  void recordEquality(LeafRange range);
 
   /** {@code range} differs from the sender's state at {@link #getPosition}. */
   void recordDifference(LeafRange range);

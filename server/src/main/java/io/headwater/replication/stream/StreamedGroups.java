@@ -35,7 +35,7 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
   }
 
   @Override
-  public void recordEquality(LeafRange range, Version tombstoneHorizon) {
+  public void recordEquality(LeafRange range) {
     ReplicationState state = context.state();
     if (!state.coverage.hasGap()) {
       return;

@@ -71,7 +71,7 @@ class GroupPositionsTest {
       state.restoreId = random.nextLong();
       state.sink.sourceTime = new SourceTime(1, random.nextLong(1L << 45), random.nextInt(9));
       state.sink.sourceClockLeadMillis = random.nextInt(1000);
-      state.sink.heldGroups.put(3, new HeldGroup(new Version(2, 5), new Version(1, 4)));
+      state.sink.heldGroups.put(3, new HistoryPosition(new Version(2, 5), 4));
       state.takeover.ownEpochs.add(random.nextLong());
       state.takeover.formerSinks = List.of(new SinkProgress("c", 4, state.sink.sourceTime));
       state.source.addSink("c", new Version(1, 2)).learner = random.nextBoolean();
