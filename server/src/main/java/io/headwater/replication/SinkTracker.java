@@ -78,7 +78,6 @@ final class SinkTracker {
 
   private final LeaderContext context;
   private final String name;
-  private final SourceRole source;
   private final SinkRecord record;
   private final SiteLink link;
   private final RelayProbe relayProbe;
@@ -94,10 +93,9 @@ final class SinkTracker {
   private long nextOpenNanos;
   private long lastConnectedNanos;
 
-  SinkTracker(LeaderContext context, String name, SourceRole source) {
+  SinkTracker(LeaderContext context, String name) {
     this.context = context;
     this.name = name;
-    this.source = source;
     SinkRecord known = context.state().source.sinks.get(name);
     this.record = known != null ? known : createRecord(context, name);
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);

@@ -198,7 +198,7 @@ final class SourceRole implements SiteRole {
 
   private void trackAddedSinks() {
     for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
-      sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name, this));
+      sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name));
     }
   }
 
