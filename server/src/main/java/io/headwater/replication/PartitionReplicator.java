@@ -409,9 +409,9 @@ final class PartitionReplicator implements LeaderListener {
 
   /** Takes the steps that have waited for entries. */
   private void advanceRole() {
-    if (role instanceof CandidateRole candidate
-        && candidate.findCompletePlan() instanceof CandidateRole.Plan plan
-        && context.getDirective().epoch() <= state.epoch) {
+    CandidateRole.Plan plan =
+        role instanceof CandidateRole candidate ? candidate.findCompletePlan() : null;
+    if (plan != null && context.getDirective().epoch() <= state.epoch) {
       changeRole(
           () -> EpochTransitions.forkEpoch(context, plan.request(), plan.answers(), plan.choice()));
     } else if (role instanceof PendingRole pending && pending.isApplied() && !isUnsettledSource()) {
