@@ -17,7 +17,6 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.Replica;
 import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
@@ -242,10 +241,7 @@ final class TakeoverScript {
     Replica replica = getReplica(site);
     PartitionView view = PublishedView.createView(replica.getStore(), replica.getAppliedState());
     return keys.stream()
-        .filter(
-            key ->
-                view.getMetadata(new Key(key.getBytes(UTF_8))) instanceof KeyMetadata metadata
-                    && !metadata.isTombstone())
+        .filter(key -> view.getRecord(new Key(key.getBytes(UTF_8))) != null)
         .toList();
   }
 

@@ -6,7 +6,7 @@ import io.headwater.cluster.sites.SiteAnswer;
 import io.headwater.record.Epochs;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,7 @@ record RestoreQuorum(
    *     directory
    */
   PromotionQuorum.@Nullable Refusal findRefusal(long epoch, List<String> knownSites) {
-    SortedSet<String> expectedSites =
-        new TreeSet<>(quorum.getMembership().listMembersExcept(candidate));
+    Set<String> expectedSites = new TreeSet<>(quorum.getMembership().listMembersExcept(candidate));
     // Only a majority proves that no later change of the members has added a removed site again.
     if (!quorum.hasMajority()) {
       expectedSites.addAll(knownSites);
