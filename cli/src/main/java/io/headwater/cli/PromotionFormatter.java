@@ -16,12 +16,15 @@ final class PromotionFormatter {
         new StringBuilder("epoch " + report.path("epoch").asInt() + ", from " + source + "\n");
     if (report.has("drain")) {
       DrainResult drain = Json.MAPPER.convertValue(report.path("drain"), DrainResult.class);
-      text.append(source + " " + describeDrain(drain) + ".\n");
+      text.append(findDrainedSource(report, drain) + " " + describeDrain(drain) + ".\n");
     }
-    text.append(
-        report.path("lossless").asBoolean()
-            ? "No write of " + source + " was lost.\n"
-            : formatLossWindow(report));
+    boolean lossless = report.path("lossless").asBoolean();
+    if (lossless) {
+      text.append("No write of " + source + " was lost.\n");
+    }
+    if (!lossless || !report.path("loss_window").path("source_fenced").asBoolean(true)) {
+      text.append(formatLossWindow(report));
+    }
     text.append(formatEpochWindows(report)).append(formatRemovedSites(report));
     if (!report.path("unanswered_sites").isEmpty()) {
       text.append(
@@ -76,6 +79,16 @@ final class PromotionFormatter {
                             window.path("end").asText(),
                             window.path("closed").asBoolean() ? "" : " (provisional)"))
             .collect(Collectors.joining());
+  }
+
+  /** The source that did not answer may have an epoch of which the new history has nothing. */
+  private static String findDrainedSource(JsonNode report, DrainResult drain) {
+    JsonNode lastWindow = report.path("windows").path(report.path("windows").size() - 1);
+    boolean lostLastEpoch =
+        drain != DrainResult.DRAINED
+            && lastWindow.path("epoch").asInt() >= report.path("epoch").asInt() - 1
+            && lastWindow.has("source");
+    return (lostLastEpoch ? lastWindow.path("source") : report.path("previous_source")).asText();
   }
 
   private static String describeDrain(DrainResult drain) {

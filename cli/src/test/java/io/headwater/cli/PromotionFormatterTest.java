@@ -6,6 +6,7 @@ import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,10 +48,33 @@ class PromotionFormatterTest {
             "Revocable: no majority");
   }
 
+  @Test
+  void printsAnOpenWindowOfAnEarlierSourceAfterADrain() throws IOException {
+    String report =
+        """
+        {"epoch": 3, "previous_source": "site-b", "drain": "drained", "lossless": true,
+         "loss_window": {"start": "S", "end": "E", "source_fenced": false}}""";
+
+    assertThat(PromotionFormatter.formatPromotion(Json.MAPPER.readTree(report)))
+        .contains("No write of site-b was lost", "Loss window: S to E (provisional");
+  }
+
+  @Test
+  void namesTheUnreachableSourceOfAnEpochThatIsLostWhole() throws IOException {
+    String report =
+        """
+        {"epoch": 3, "previous_source": "site-a", "drain": "unreachable",
+         "windows": [{"epoch": 2, "source": "site-b"}]}""";
+
+    assertThat(PromotionFormatter.formatPromotion(Json.MAPPER.readTree(report)))
+        .contains("site-b was unreachable");
+  }
+
   private static String formatReport(
       DrainResult drain, PromotionReport.RemovedSite... removedSites) {
     var window =
-        new PromotionReport.LossWindow(Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), false);
+        new PromotionReport.LossWindow(
+            Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), drain == DrainResult.DRAINED);
     var report =
         new PromotionReport(
             2,

@@ -94,8 +94,8 @@ public record ReplicationStatus(
    *     removedSiteStartMillis}
    * @param lossEndMillis their latest end
    * @param sourceFenced whether they are all closed
-   * @param lossless whether {@code previousSource} has handed over all its writes, and no closed
-   *     window has any
+   * @param lossless whether {@code previousSource} has handed over all its writes, and neither a
+   *     later epoch nor a closed window has any
    * @param removedSiteStartMillis by removed site that may still accept writes, the start of its
    *     own window
    * @param windows one for each known epoch that the history cuts short or omits, those of earlier

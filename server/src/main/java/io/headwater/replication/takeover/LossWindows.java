@@ -225,8 +225,9 @@ public final class LossWindows {
         current.add(window);
       }
     }
+    // A later epoch that the forks omit counts if the previous source has lost nothing.
     List<LossWindow> previous =
-        current.stream().filter(window -> window.epoch() == previousEpoch).toList();
+        current.stream().filter(window -> window.epoch() >= previousEpoch).toList();
     long startMillis =
         current.stream().mapToLong(LossWindow::startMillis).min().orElse(promotionMillis);
     return new Promotion(

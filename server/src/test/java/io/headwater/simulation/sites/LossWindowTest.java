@@ -60,6 +60,25 @@ final class LossWindowTest {
   }
 
   @Test
+  void takeoverFromALostTargetOfASwitchoverIsNotLossless() {
+    sites.deployment.packets.filter =
+        (_, toSite, _, message) ->
+            !toSite.equals(sites.siteB) && message instanceof SourceMessage.Open;
+    var _ = sites.deployment.operator.switchSource(sites.siteA, sites.siteB);
+    sites.waitUntil(() -> sites.getLog(sites.siteB).isSource());
+    Instant writeTime = sites.getWallTime(sites.siteB).plusSeconds(1);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.isolateSite(sites.siteB);
+    sites.deliverAllMessages();
+    sites.runForSeconds(10);
+
+    PromotionReport report = sites.promoteSite(sites.siteA, 0);
+
+    assertThat(report.lossless()).isFalse();
+    assertThat(report.completeThrough()).isBefore(writeTime);
+  }
+
+  @Test
   void switchoverInheritsAProvisionalWindow() {
     sites.isolateSite(sites.siteA);
     sites.promoteSite(sites.siteB, 0);
