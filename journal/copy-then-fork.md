@@ -35,6 +35,7 @@ which happens after a rollback. A drained source keeps serving reads only if its
 
 A source that a sink contradicts stays stopped until `sink reset`, `sink remove` or a promotion. At first the next `Hello` ended that,
 so emptying the sink made the source serve its older data again, and refill the sink with it (seed 500001297).
+It resumes with a marker. Without one, the removed sink later took its old position for one of the reused ones, and went back (seed 500012888).
 
 ## Loss windows
 

@@ -105,11 +105,11 @@ final class RestartBarrier {
   }
 
   /**
-   * A silent sink may hold writes that these disks have lost, and whose versions are now assigned
-   * again. The marker tells the two apart. Sinks learn it from the next session, before any such
-   * write.
+   * A silent, removed or reset sink may hold writes that these disks have lost, and whose versions
+   * are now assigned again. The marker tells the two apart. Sinks learn it from the next session,
+   * before any such write.
    */
-  private void appendMarker(Collection<SinkTracker> sinks) {
+  void appendMarker(Collection<SinkTracker> sinks) {
     ReplicationState state = context.state();
     state.history =
         state.history.appendMarker(

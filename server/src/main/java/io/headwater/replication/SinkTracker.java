@@ -163,10 +163,6 @@ final class SinkTracker {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
 
-    if (record.aheadOfSource && pendingResetId != 0) {
-      record.aheadOfSource = false;
-      context.commitState(() -> {});
-    }
     if (enabled && findSession() == null && context.getNanoTime() - nextOpenNanos >= 0) {
       contact = new InSession(new OutboundSession(context, this, pendingResetId));
     }
@@ -189,6 +185,16 @@ final class SinkTracker {
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
       requests.failRequests(describeUnavailability());
     }
+  }
+
+  /**
+   * Forgets that a sink with a pending reset is ahead, and returns whether it was. The caller
+   * commits that.
+   */
+  boolean discardLeadIfReset() {
+    boolean discarded = record.aheadOfSource && getPendingResetId() != 0;
+    record.aheadOfSource &= !discarded;
+    return discarded;
   }
 
   /** A paused sink has no session that would reveal a higher epoch or lost data at either site. */

@@ -62,6 +62,7 @@ final class SourceRole implements SiteRole {
   public void runTick() {
     trackAddedSinks();
     dropRemovedSinks();
+    discardLeadsOfResetSinks();
     sinks.values().forEach(SinkTracker::runTick);
     changeIndex.extendIndex(
         listBacklogs().map(SinkBacklog::getSkippedThrough).reduce(Version.ZERO, Version::max));
@@ -214,8 +215,21 @@ final class SourceRole implements SiteRole {
         if (sink != null) {
           sink.stopTracking("the sink was removed");
         }
+        boolean mayBeAhead = source.isBehindSink() || sink == null || !sink.hasAnswered();
         source.removeSink(name, context.getPendingState().getState().position());
+        if (mayBeAhead) {
+          restartBarrier.appendMarker(sinks.values());
+        }
         // A sink that was ahead has kept replicas from serving reads.
+        context.commitState(() -> {});
+      }
+    }
+  }
+
+  private void discardLeadsOfResetSinks() {
+    for (SinkTracker sink : sinks.values()) {
+      if (sink.discardLeadIfReset()) {
+        restartBarrier.appendMarker(sinks.values());
         context.commitState(() -> {});
       }
     }

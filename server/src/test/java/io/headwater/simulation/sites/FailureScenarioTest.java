@@ -227,6 +227,30 @@ final class FailureScenarioTest {
   }
 
   @Test
+  void removedSinkRefusesAKeyWhoseVersionASourceOnOlderDisksHasReused() {
+    var sites = ScriptedSites.startSites(1);
+    KeyHistory key = sites.getKey(0);
+    sites.replicateWrite(sites.siteA, key, sites.siteB, sites.siteC);
+    var olderDisks = SiteDisks.copyDisks(sites.siteA);
+    sites.dropMessages(sites.siteC, SourceMessage.Stream.class);
+    sites.replicateWrite(sites.siteA, key, sites.siteB);
+    olderDisks.rollBack(sites.deployment);
+    sites.deliverAllMessages();
+    sites.deployment.startNodes();
+    sites.runForSeconds(10);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.runForSeconds(1);
+    sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteC);
+    sites.switchSource(sites.siteA, sites.siteC);
+
+    sites.addSink(sites.siteC, sites.siteB, /* force= */ false);
+    sites.waitUntilFollowing(sites.siteB, sites.siteC);
+    sites.runForSeconds(5);
+
+    assertThat(sites.isDiverged(sites.siteB, key)).isTrue();
+  }
+
+  @Test
   void sourceOnOlderDisksHasNoVoteAfterItsPromise() {
     var sites = startSourceBehindSiteB();
     sites.dropMessages(sites.siteA, SourceMessage.Open.class);
