@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,13 +138,16 @@ public final class LossWindows {
 
   /** Assigns each closed window that no ancestor has reported to the head. */
   static History markReportedPeriods(History history) {
-    Map<Long, EpochExtent> extents = EpochExtent.computeExtents(history);
+    Set<Long> ancestors =
+        EpochExtent.computeExtents(history).entrySet().stream()
+            .filter(extent -> extent.getValue().inAllLineages())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     return history.updatePeriods(
         period ->
             !period.isClosed()
                     || (period.reportedEpoch() > period.epoch()
-                        && extents.get(period.reportedEpoch()) instanceof EpochExtent extent
-                        && extent.inAllLineages())
+                        && ancestors.contains(period.reportedEpoch()))
                 ? period
                 : period.withReportedEpoch(history.getLastEpoch()));
   }
