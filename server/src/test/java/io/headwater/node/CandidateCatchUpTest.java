@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CandidateCatchUpTest {
   private static final int KEY_COUNT = 400;
 
-  private enum Fault {
+  enum Fault {
     DONOR_LEADER_CRASH,
     CANDIDATE_LEADER_CRASH,
     DONOR_SITE_RESTART,
