@@ -270,9 +270,11 @@ final class SourceDrainTest {
     sites.deployment.isolateSite(sites.siteA);
     sites.runForSeconds(1);
 
-    assertThat(awaitCommand(operator.switchSource(sites.siteA, sites.siteB), 4).exceptionNow())
-        .hasMessageContaining("cancelled");
+    var switchover = operator.switchSource(sites.siteA, sites.siteB);
+    sites.runForSeconds(1);
 
+    assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).as("write during the probe").isTrue();
+    assertThat(awaitCommand(switchover, 3).exceptionNow()).hasMessageContaining("cancelled");
     sites.writeKey(sites.siteA, sites.getKey(0));
     assertThat(sites.getStatus(sites.siteA).epoch()).isEqualTo(1);
   }
