@@ -13,7 +13,8 @@ import java.util.concurrent.TimeUnit;
  * had lost it, or its site was removed, the write also lies in {@code loss_window}.
  *
  * <p>An epoch that is no ancestor may lack a window if it or the promotion had no majority, or if
- * the voters were changed by force. The writes of a site whose disks were rolled back are exempt.
+ * the voters were changed by force, unless its source has answered since. The writes of a site
+ * whose disks were rolled back are exempt.
  */
 final class LossWithinReportedWindow {
   private final CommitHistory history;
@@ -58,7 +59,8 @@ final class LossWithinReportedWindow {
     EpochHistory.Position fork = promoted.forks[write.key.key.getSlotGroup()];
     if (window == null) {
       if (promoted.hasAncestor(write.version.epoch(), write.key)
-          || !mayBeUnknown(promoted, write)) {
+          || !mayBeUnknown(promoted, write)
+          || hasAnswered(report, write)) {
         reportViolation(promoted, write, "has no window for its epoch: " + report);
       }
       return;
@@ -93,6 +95,13 @@ final class LossWithinReportedWindow {
     return !Epochs.hasMajorityLevel(promoted.epoch)
         || !Epochs.hasMajorityLevel(write.version.epoch())
         || votersChanged;
+  }
+
+  /** A member that has kept its disks knows its own epochs, and tells them when it answers. */
+  private static boolean hasAnswered(PromotionReport report, SourceWrite write) {
+    return !report.unansweredSites().contains(write.site.name)
+        && !write.site.membershipChanged
+        && write.site.dataLossNanos < 0;
   }
 
   /** A report without partitions, as in {@code status}, states one window for all of them. */

@@ -12,7 +12,7 @@ import java.util.List;
  *
  * <p>A site need not list what a {@code sink reset} replaces, or a delete without a tombstone. It
  * may lack one only if tombstones exceeded their bound, or if the sites {@link
- * CommitHistory#mayDiverge}.
+ * CommitHistory#mayDiverge} and the delete may have been confirmed.
  */
 final class NoSilentLoss {
   private record DroppedWrite(Site site, SourceWrite write, long droppedNanos) {}
@@ -32,12 +32,23 @@ final class NoSilentLoss {
         dropped.record == null
             && !timeline.hasTombstone
             && (history.partitions.get(log.partition).tombstoneBoundExceeded
-                || history.mayDiverge());
+                || (history.mayDiverge() && !isUnreplicated(log, dropped)));
     if (!log.resetInProgress && !purged && !next.continuesRecordOf(dropped)) {
       history.log.countEvent(
           log.site.equals(dropped.site) ? "own writes lost" : "other writes lost");
       unlistedWrites.add(new DroppedWrite(log.site, dropped, history.log.getNanoTime()));
     }
+  }
+
+  /** No member has confirmed such a delete, so only the bound permits a purge of its tombstone. */
+  private boolean isUnreplicated(PartitionLog log, SourceWrite write) {
+    return log.site.equals(write.site)
+        && history.partitions.get(log.partition).logs.stream()
+            .noneMatch(
+                other ->
+                    other.site.membershipChanged
+                        || other.dataLossNanos >= 0
+                        || (!other.equals(log) && write.isReceivedBy(other)));
   }
 
   /** The list of {@code site} was on the disks that it has lost. */
