@@ -46,9 +46,9 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
 | 11 | | The list of a site that has lost its disks, and what a `sink reset` replaces | *Model.* The list was on those disks, and a reset is defined to list nothing. |
-| 12 | | A lost delete of which the site has no tombstone, if tombstones exceeded their bound or the run had either event | Deletes are unbounded and `replication.tombstone_max_bytes` is not, so some must be forgotten. Below the bound, a tombstone is purged only once all members have it, and then only those events can lose it. The key is still quarantined if it was shown (row 1), and lies in the window. |
+| 12 | | A lost delete of which the site has no tombstone, if tombstones exceeded their bound, or the run had either event and another site may have confirmed it | Deletes are unbounded and `replication.tombstone_max_bytes` is not, so some must be forgotten. Below the bound, a tombstone is purged only once all members have it, and then only those events can lose it. The key is still quarantined if it was shown (row 1), and lies in the window. |
 | 13 | | A row that `discard` may have removed, or `apply` if some other branch has its record | The operator has resolved it. |
-| 14 | `LossWithinReportedWindow` | A missing window for an epoch that is no ancestor, if it or the promotion had no majority, or if the run had either event together with a changed or emptied member | *Model.* No answering site need know the epoch. A window that *is* reported is always checked. |
+| 14 | `LossWithinReportedWindow` | A missing window for an epoch that is no ancestor, if it or the promotion had no majority, or if the run had either event together with a changed or emptied member; not once its intact source has answered | *Model.* No answering site need know the epoch. A window that *is* reported is always checked. |
 | 15 | | The writes of a site whose disks were rolled back | It has forgotten writes, and may have forgotten its own fence. If no sink had them, the run is the same as one without them. |
 | 16 | | The end of a window on another site's clock, if its source has lost its disks | The source's last time was on those disks. |
 | 17 | | A reply that a fault delayed past the end, if the commit precedes it | A process can be paused between its last check and the `write` to the socket. |

@@ -138,6 +138,7 @@ final class RecoveryRunbook {
     } else if (isDue(sink, source, findUnlistedSource(report))) {
       // A site that has removed the source refuses its connections.
       requireCause(hasMembershipChange(), "sink add", report.progress().cause());
+var _ = operator.awaitResult(operator.removeSink(source, sink, /* force= */ true));
       var _ =
           operator.awaitResult(
               operator.addSink(findOwnSource(sink, statuses), source, /* force= */ false));
