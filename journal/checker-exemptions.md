@@ -42,6 +42,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 6 | | All keys at the start of a `sink reset`, or at the admission that it approves | *Model.* Likewise. |
 | 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, and the run has `quorumOverridden`, or a restore beside another emptied site | *Model.* The site cannot know what it has shown, and the operator has chosen its data. With a majority of intact voters nothing is exempt. |
 | 7a | | What a site showed before it lost its disks, if it is admitted after the disks of a source were rolled back | The source writes 8, and only this sink shows it. The source returns to 5, and the sink is emptied. All disks now equal those of a run without that write, in which the sink must be admitted with 5. |
+| 7b | | What a removed site served from a source that was removed too, if it is then emptied and admitted | *Model* ("moved between separated deployments"). The members have had no contact with either site, and the site's own record is gone. |
 | 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. |
 | 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |

@@ -199,12 +199,10 @@ final class CommitHistory {
       partitions.get(partitionLog.partition).keys.stream()
           .forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
-    // A source on older disks has forgotten what it needs to know to admit an emptied site.
     PartitionHistory partition = partitions.get(partitionLog.partition);
     if (startsServing
         && !partitionLog.hasData
-        && partition.epochs.values().stream()
-            .anyMatch(epoch -> epoch.source.site.rollbackNanos >= 0)) {
+        && isAdmissionUninformed(partition, partitionLog.site)) {
       partition.keys.forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
     if (startsServing) {
@@ -216,7 +214,22 @@ final class CommitHistory {
       partitionLog.hasFollowedSource = false;
     }
     partitionLog.hasFollowedSource |= state.isStreaming();
+    partitionLog.site.servedSeparateSource |=
+        state.isServing()
+            && partitionLog.site.removalRequested
+            && partition.epochs.get(state.getPosition().epoch()) != null
+            && partition.epochs.get(state.getPosition().epoch()).source.site.removalRequested;
     partitionLog.setState(state);
+  }
+
+  /**
+   * Returns whether the source cannot know what the emptied {@code site} has served: because it is
+   * on older disks, or because that site has followed a removed site since its own removal.
+   */
+  private static boolean isAdmissionUninformed(PartitionHistory partition, Site site) {
+    return partition.epochs.values().stream()
+            .anyMatch(epoch -> epoch.source.site.rollbackNanos >= 0)
+        || site.servedSeparateSource;
   }
 
   private void recordKey(PartitionLog partitionLog, Observation observation) {

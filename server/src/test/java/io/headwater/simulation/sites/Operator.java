@@ -305,6 +305,7 @@ final class Operator {
   CompletableFuture<?> removeSink(Site source, Site sink, boolean force) {
     deployment.log.traceEvent(() -> source + " removes " + sink + ", force=" + force);
     sink.membershipChanged = true;
+    sink.removalRequested = true;
     deployment.history.quorumOverridden = true;
     return checkResult(
         submitAction(

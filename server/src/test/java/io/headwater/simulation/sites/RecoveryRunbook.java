@@ -135,13 +135,11 @@ final class RecoveryRunbook {
       runForcibly(force -> operator.addSink(source, sink, force));
     } else if (report.progress().state() == ReplicationStatus.State.PAUSED) {
       operator.resumeSink(source, sink);
-    } else if (isDue(sink, source, findUnlistedSource(report))) {
+    } else if (isDue(sink, source, findUnlistedSource(source, sink, report, statuses))) {
       // A site that has removed the source refuses its connections.
       requireCause(hasMembershipChange(), "sink add", report.progress().cause());
-var _ = operator.awaitResult(operator.removeSink(source, sink, /* force= */ true));
-      var _ =
-          operator.awaitResult(
-              operator.addSink(findOwnSource(sink, statuses), source, /* force= */ false));
+      var _ = operator.awaitResult(operator.removeSink(source, sink, /* force= */ true));
+      runForcibly(force -> operator.addSink(findOwnSource(sink, statuses), source, force));
       var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
     } else if (isDue(source, sink, report.waiting())) {
       String cause = report.waiting().cause();
@@ -171,9 +169,14 @@ var _ = operator.awaitResult(operator.removeSink(source, sink, /* force= */ true
         .orElse(site);
   }
 
-  private static WaitCause findUnlistedSource(SiteStatus.Sink report) {
+  /** Returns why {@code sink} refuses {@code source} if it has removed that site, or else null. */
+  private WaitCause findUnlistedSource(
+      Site source, Site sink, SiteStatus.Sink report, Map<Site, SiteStatus> statuses) {
+    Site ownSource = findOwnSource(sink, statuses);
+    SiteStatus other = ownSource.equals(source) ? null : statuses.get(ownSource);
     String cause = report.progress().cause();
     return cause.contains("does not list")
+            || (other != null && other.acceptingWrites() && findSink(other, source) == null)
         ? new WaitCause(cause, WaitCause.Command.SINK_ADD_FORCE)
         : null;
   }

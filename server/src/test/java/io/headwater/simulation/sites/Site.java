@@ -51,6 +51,12 @@ final class Site {
   /** Whether an operator has run {@code sink add} or {@code sink remove} for this site. */
   boolean membershipChanged;
 
+  /** Whether an operator has run {@code sink remove} for this site. */
+  boolean removalRequested;
+
+  /** Whether it has since served the data of a source that was removed too. */
+  boolean servedSeparateSource;
+
   /** The faults inside the site that have not ended, and when the last one ended. */
   int activeFaultCount;
 
