@@ -203,9 +203,17 @@ final class MembershipRuleTest {
     sites.waitUntilFollowing(sites.siteB, sites.siteA);
     sites.waitUntilFollowing(sites.siteC, sites.siteA);
     sites.runForSeconds(5);
+    // Site B confirms the epoch, and is cut off before the new members reach it.
+    sites
+        .deployment
+        .getOtherSites(sites.siteB)
+        .forEach(other -> sites.deployment.setLatency(sites.siteB, other, 400));
+    var _ = sites.deployment.operator.addSink(sites.siteA, siteD, /* force= */ false);
+    sites.waitUntil(
+        () ->
+            sites.getStatus(sites.siteA).sinks().stream()
+                .anyMatch(sink -> sink.name().equals(siteD.name) && sink.member()));
     sites.isolateSite(sites.siteB);
-    sites.addSink(sites.siteA, siteD, /* force= */ false);
-    sites.waitUntil(() -> sites.getLog(siteD).hasData);
     sites.runForSeconds(5);
     sites.splitSites(sites.siteA, siteD);
     sites.replicateWrite(sites.siteA, sites.getKey(0), siteD);

@@ -183,7 +183,7 @@ final class RemovedRuleTest {
   @Test
   void catchesAnAdmissionWithoutTheOtherMembers() throws ReflectiveOperationException {
     new MethodReplacingLoader(
-            "cluster.sites.LearnerAdmission", "needsNoConfirmation", RemovedRuleTest::returnTrue)
+            "cluster.sites.AdmissionRules", "findRegressionCause", RemovedRuleTest::returnNull)
         .assertCaught(
             MonotonicSinkReads.class,
             MembershipRuleTest.class,
@@ -193,7 +193,7 @@ final class RemovedRuleTest {
   @Test
   void catchesAnAdmissionWithoutReconciliation() throws ReflectiveOperationException {
     new MethodReplacingLoader(
-            "cluster.sites.LearnerAdmission", "isReconciled", RemovedRuleTest::returnTrue)
+            "cluster.sites.AdmissionRules", "isReconciled", RemovedRuleTest::returnTrue)
         .assertCaught(
             MonotonicSinkReads.class,
             MembershipRuleTest.class,

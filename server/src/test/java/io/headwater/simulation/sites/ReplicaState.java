@@ -8,6 +8,7 @@ import io.headwater.record.Epochs;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.DamagedDataException;
@@ -158,7 +159,8 @@ final class ReplicaState {
 
   /** Returns the position of {@code group} that {@code epoch} continues, or null if it is first. */
   Version findForkPosition(long epoch, int group) {
-    return getReplicationState().history.branches().stream()
+    return getReplicationState().history.listLineage(group).stream()
+        .map(History.Segment::branch)
         .filter(branch -> branch.epoch() == epoch)
         .map(branch -> branch.forks().getValue(group).version())
         .filter(fork -> fork.epoch() != Epochs.NONE && fork.epoch() != epoch)
