@@ -80,7 +80,10 @@ class SinkAheadOfCandidateTest {
                             Arguments.of(
                                 lead,
                                 interval,
-                                (lead.ordinal() + interval.ordinal()) % 2 == 0
+                                (List.of(Lead.values()).indexOf(lead)
+                                                + List.of(Interval.values()).indexOf(interval))
+                                            % 2
+                                        == 0
                                     ? ""
                                     : NO_TOMBSTONES)));
   }

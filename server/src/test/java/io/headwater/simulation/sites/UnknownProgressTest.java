@@ -149,7 +149,9 @@ final class UnknownProgressTest {
     var _ = sites.deployment.operator.addSink(sites.siteA, siteD, /* force= */ false);
     sites.waitUntil(() -> sites.getStatus(siteD).upstream().completeThrough().isAfter(writeTime));
 
-    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.dropMessages(siteD, SourceMessage.class);
+    sites.splitSites(sites.siteA);
+    var _ = sites.deployment.operator.addSink(sites.siteB, siteD, /* force= */ false);
     sites.waitUntilEpochEntered(siteD, 2);
 
     assertThat(sites.getStatus(siteD).upstream().completeThrough()).isBefore(writeTime);
