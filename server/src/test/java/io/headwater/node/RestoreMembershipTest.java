@@ -84,6 +84,17 @@ final class RestoreMembershipTest {
   }
 
   @Test
+  void emptiedInitialSourceRefusesToRemoveASink() {
+    sites.cutSites("a");
+    deployment.wipeNode("a-1");
+    sites.runForSeconds(5);
+
+    var removal = getMembership("a").removeSink("b", /* force= */ true);
+
+    assertThatThrownBy(() -> deployment.awaitResult(removal)).hasMessageContaining("has no epoch");
+  }
+
+  @Test
   void emptySiteOtherThanTheInitialSourceAcceptsASink() {
     sites.cutSites("b");
     deployment.wipeNode("b-1");

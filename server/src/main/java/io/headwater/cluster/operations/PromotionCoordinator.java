@@ -281,7 +281,7 @@ final class PromotionCoordinator {
               if (promotions.size() < partitionCount) {
                 throw new OperationException(
                     UNAVAILABLE,
-                    "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`"
+                    "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`. If a sink holds writes that this source has lost, promote that sink, or accept the loss with `sink reset`"
                         .formatted(
                             context.getSiteName(),
                             promotions.size(),

@@ -161,6 +161,13 @@ public final class SinkMembership {
 
   private SiteMetadata removeSite(SiteMetadata document, String name, boolean force) {
     requireOtherSite(document, name);
+    // An emptied site would refuse the connections of name, which may be the current source.
+    if (document.epoch() == Epochs.NONE) {
+      throw new OperationException(
+          REFUSED,
+          "%s has no epoch; run `sink remove` at the source, or here after `create` or `restore`"
+              .formatted(context.getSiteName()));
+    }
     if (document.findSite(name) == null) {
       throw new OperationException(
           INVALID_REQUEST,
