@@ -212,7 +212,6 @@ class StoreModelTest {
     int choice = random.nextInt(20);
     byte[] record = choice < 2 ? null : createRecord(choice < 4 ? null : previousRecord);
     Version version = new Version(1 + random.nextInt(2), ++sequence);
-    Version origin = random.nextInt(4) == 0 ? Version.ZERO : version;
     KeyState next = choice == 0 ? null : KeyState.createState(key, version, record);
     boolean hasDelta = record != null && previousRecord != null && random.nextInt(8) > 0;
     batch.changeKey(

@@ -63,7 +63,7 @@ class RepairModelTest {
     KeyMetadata stored = leader.replica.getStore().getMetadata(key);
     int choice = random.nextInt(100);
     if (choice < 2) {
-      Fault.values()[random.nextInt(Fault.values().length)].injectInto(partition);
+      List.of(Fault.values()).get(random.nextInt(Fault.values().length)).injectInto(partition);
     } else if (choice < 5) {
       partition.discardChanges();
       unpublished.clear();
@@ -86,7 +86,7 @@ class RepairModelTest {
   }
 
   private void repairKey(Key key, boolean mayDiverge) {
-    Verdict verdict = Verdict.values()[random.nextInt(Verdict.values().length)];
+    Verdict verdict = List.of(Verdict.values()).get(random.nextInt(Verdict.values().length));
     partition.verdicts.put(key, verdict);
     unpublishedVerdicts.put(key, mayDiverge ? verdict : Verdict.NONE);
     String value = createValue();

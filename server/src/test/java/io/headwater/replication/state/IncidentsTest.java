@@ -80,7 +80,8 @@ class IncidentsTest {
   }
 
   private static Incident.Grouping pickGrouping(SplittableRandom random) {
-    return Incident.Grouping.values()[random.nextInt(Incident.Grouping.values().length)];
+    return List.of(Incident.Grouping.values())
+        .get(random.nextInt(Incident.Grouping.values().length));
   }
 
   private static Version createVersion(SplittableRandom random) {
