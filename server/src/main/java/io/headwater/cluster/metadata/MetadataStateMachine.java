@@ -37,7 +37,7 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   private static final int FORMAT_VERSION = 3;
-  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int OLDEST_VERSION = 2;
 
   /** A generation lasts at least a second, and a reset identifier has 39 bits for the revision. */
   private static final long REVISIONS_PER_GENERATION = 64;
@@ -84,8 +84,7 @@ final class MetadataStateMachine implements StateMachine {
       }
       if (entry.payload().length > 0) {
         var reader = new ByteReader(entry.payload());
-        int version =
-            reader.readFormatVersion("metadata entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
+        int version = reader.readFormatVersion("metadata entry", OLDEST_VERSION, FORMAT_VERSION);
         long proposalId = reader.readLong();
         SiteMetadata candidate = readDocument(reader, version);
         if (candidate != null
@@ -171,7 +170,7 @@ final class MetadataStateMachine implements StateMachine {
 
   private void loadHeader(byte[] header) {
     var reader = new ByteReader(header);
-    int version = reader.readFormatVersion("metadata header", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    int version = reader.readFormatVersion("metadata header", OLDEST_VERSION, FORMAT_VERSION);
     position = new LogPosition(reader.readVarint(), reader.readVarint());
     document = readDocument(reader, version);
   }
