@@ -34,6 +34,7 @@ metadata document (`PromiseRules`, `SourceRules`), and each step is a compare-an
 | Every learner waits for all other members. | A reset sink served nothing while the other sink was cut off. | A site that was reset has kept its promise, so nobody needs to vouch for it. |
 | A site promises any epoch that a member reports. | An emptied source, refilled from its predecessor, took its own former epoch and called itself the source. | A learner ignores epochs that name it. |
 | A new epoch exceeds the promises that the probe has found. | A target that had stored a switchover's candidacy refused the other sink's lower epoch. | It exceeds stored candidacies too. |
+| Any site that takes itself for the source can remove a sink. | An emptied initial source removed the current source, and refused its connections from then on. | A site without an epoch refuses `sink remove`. |
 
 ## Differences from the model
 
@@ -43,6 +44,7 @@ metadata document (`PromiseRules`, `SourceRules`), and each step is a compare-an
 - A site that has never been a voter needs no reset, and no answer from others like it, so sites can start one by one. It does need the voters' answers:
   a source that was cut off takes a site for new although its successor has admitted it.
 - A joining site becomes a member before it serves, and a majority of the others must have stored that. A seed of the simulation showed a promotion without force that lacked what such a site had served.
+- An addition is committed only when a majority of the previous members has stored it too, so an isolated source cannot gain a majority by adding sites.
 
 ## Costs
 
