@@ -47,3 +47,38 @@ The two new adaptations were not run against an earlier release.
 | `restored_source_forgets_added_sink` | As above; the refusal must name `site-b`. |
 | `unreachable_sink_during_source_restore` | New. It expects the command to wait for the sink. The copy accepts a failure that contains `--ignore-site site-b`, and repeats the unchanged command after the link has healed. |
 | `seeded_sink_demotes_live_source` | New. The drill's `promote` at a site that is cut off gets `--force`. |
+
+## The other scripts after copy-then-fork
+
+All 105 scripts outside `backup/` ran with their trigger and default options, on a host with a load of 40 to 170 on 32 cores.
+Those of `takeover/` ran twice, before and after the fixes that the [review of the tests](test-review-0.4.0.md) caused; the others ran before them, once.
+
+| Directory | Unchanged | Adapted | Result |
+|---|--:|--:|---|
+| `takeover/` | 21 | 17 | All exit with 0 after the fixes. Before them, `known_01_window_omits_wiped_rival` showed its bug. |
+| `clients/` | 12 | 2 | All exit with 0. `redis_py_pipeline_repeats_writes` did not hit bug 62 in its one run; that bug is the library's and stays. |
+| `commands/`, `core/`, `fullsync/`, `limits/`, `load/`, `reports/`, `stress/` | 53 | 0 | All exit with 0. |
+
+The adapted copies use two helpers. `promote_without_quorum` sends the original `promote`, and repeats it with `force` only after status 400 or 409 with an error that names `force`.
+`apply_listed_writes` runs `lost-writes apply` without `overwrite` if the site lists a write, because that is now the only way in which a sink's lead reaches the source.
+"Forces X" means that `promote_without_quorum` replaces the promotion of site X. Each copy exits with 1 on release 0.2.0, except where stated.
+
+| Script | Adaptation |
+|---|---|
+| `adoption_undoes_acknowledged_write`, `adoption_undoes_applied_lost_write` | Forces B. Applies at C before the final reads. |
+| `flushed_keys_return_after_takeover` | Forces B. Applies at C once it streams. |
+| `readded_sink_revives_deleted_key` | Forces B. After `sink add`, applies at C if it streams within 20 s. |
+| `apply_revives_key_deleted_at_later_source` | Forces C. The copy and the original both exit with 0 on 0.2.0, so this copy was not seen failing. |
+| `apply_revives_key_deleted_at_rival`, `known_02_sink_reverts_after_source_wipe` | Forces B and C, with their `above_epoch`. |
+| `known_03_wiped_sink_elects_rival` | Forces B and C. B's forced command omits `above_epoch`, which only fixed a random order and would now outrank the live source by design. |
+| `known_01_window_omits_wiped_rival` | Forces B and C. Waits only up to 10 s for the emptied B to stream from A. After the last heal, runs `sink reset` if B does not stream within 20 s. Also accepts B in `unanswered_sites`. |
+| `known_07_refilled_sink_reverts` | Forces B. Instead of waiting until C streams, polls its reads for 20 s, and exits with 1 on `v2`. C answers `LOADING`. |
+| `known_10_sink_needs_reset` | Forces B. Once C streams, `receipt` must be `paid` or `DIVERGED` there, and after an apply at C `paid` or still listed. |
+| `known_21_late_handover_demotes_source` | Forces C. Ends after one attempt if the two epochs have different numbers: the handover's target now knows its epoch, so the order is not random. |
+| `rival_lost_write_undoes_removal` | Forces B. If force was needed, switches from A to C and back, so that the majority outranks B as before. |
+| `isolated_promotion_wins_on_busy_link` | Accepts a refusal of the isolated `promote`. It then heals only B to C while the link is busy, waits 2 s, and repeats the unforced command before the last heal. |
+| `final_window_ends_before_lost_write` | If the added D waits for `sink remove site-a`, runs that, and adds A again after the last heal. A new site serves nothing until the lost source answers or is removed. |
+| `demoted_source_removes_sink` | Repeats a failed `sink remove` with `force`. |
+| `drain_outlives_restarted_node` | The link has a delay of 0.4 s and is cut only once `draining` is true, because a switchover now probes first. A must still be the source then. |
+| `clients/failed_watch_leaves_exec_unguarded` | `EXECABORT` counts as an abort if that pipeline's `GET` succeeded. |
+| `clients/ioredis_retries_exec_without_watch` | `EXECABORT` counts as an abort. |
