@@ -217,7 +217,12 @@ public final class NodeCore implements KeyValueService {
   @Override
   public long getKeyCount(int partition) {
     ReplicatedPartition hosted = findPartition(partition);
-    return hosted == null ? 0 : hosted.getReplica().getStore().getKeyCount();
+    return hosted == null
+        ? 0
+        : Math.max(
+            0,
+            hosted.getReplica().getStore().getKeyCount()
+                - hosted.getReplica().getAppliedState().getUnpublishedKeyCount());
   }
 
   public PeerNetwork getPeerNetwork() {

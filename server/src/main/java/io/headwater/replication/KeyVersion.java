@@ -2,6 +2,9 @@ package io.headwater.replication;
 
 import io.headwater.partition.leader.ReplicaView;
 import io.headwater.partition.log.PartitionRole;
+import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.repair.PublishedView;
+import io.headwater.partition.repair.Quarantine;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
@@ -35,14 +38,15 @@ public record KeyVersion(
     ABSENT
   }
 
-  /** Describes {@code key} in the applied state. */
+  /** Describes {@code key} as reads see it. Call it on the partition's scheduler. */
   static KeyVersion describeKey(LeaderContext context, Key key) {
     ReplicaView replica = context.getReplica();
-    KeyMetadata metadata = context.getStore().getMetadata(key);
+    PartitionState applied = context.getAppliedState();
+    KeyMetadata metadata = PublishedView.createView(context.getStore(), applied).getMetadata(key);
     KeyMetadata live = metadata == null || metadata.isTombstone() ? null : metadata;
     return new KeyVersion(
         context.getConfig().siteName(),
-        context.getAppliedState().role() == PartitionRole.SOURCE,
+        applied.role() == PartitionRole.SOURCE,
         replica.getPartition(),
         metadata == null ? State.ABSENT : live == null ? State.DELETED : State.PRESENT,
         metadata == null ? null : metadata.version().toString(),
@@ -53,8 +57,8 @@ public record KeyVersion(
             : Instant.ofEpochMilli(live.expiryMillis()),
         ReplicationStateReader.decodeState(replica.getAppliedReplicationState())
             .coverage
-            .getCompletePosition(key.getLeaf(), context.getAppliedState().position())
+            .getCompletePosition(key.getLeaf(), applied.position())
             .toString(),
-        replica.isServing());
+        replica.isServing() && !Quarantine.containsKey(context.getStore(), applied, key));
   }
 }

@@ -89,7 +89,7 @@ final class StatusReporter {
         durable.hasData() && !context.getReplica().isWithheld(),
         LoadingCause.findCause(context, durable),
         writeAdmission.getWriteFailure() == null || writeInProgress,
-        context.getStore().getKeyCount(),
+        context.getStore().getKeyCount() - applied.getUnpublishedKeyCount(),
         applied.getQueueBytes() + context.getReplica().getRetainedSnapshot().getRetainedBytes(),
         context.getStore().getTombstoneBytes(),
         durable.incidents.countWrites(context.getAppliedState()),

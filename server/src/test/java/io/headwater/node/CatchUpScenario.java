@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Topology;
 import io.headwater.link.compression.GameTraffic;
 import io.headwater.record.Key;
 import io.headwater.simulation.SimulatedBottleneck;
@@ -50,7 +51,8 @@ final class CatchUpScenario {
    * One catch-up, from the heal until {@code status} reports a lag of at most 2 s for both sinks.
    *
    * @param firstSinkSeconds when the faster sink had caught up
-   * @param maxLiveLagSeconds the longest delay of a write to a key that did not change in the cut
+   * @param maxLiveLagSeconds the longest time until a sink stores a write to a key that did not
+   *     change in the cut
    */
   record Result(
       double seconds,
@@ -301,16 +303,19 @@ final class CatchUpScenario {
 
   private void pollProbe(String node, String key, long writeNanos) {
     maxLiveLagNanos = Math.max(maxLiveLagNanos, simulator.getNanoTime() - writeNanos);
-    var _ =
-        deployment.submitOperation(
-            node,
-            key,
-            false,
-            keyspace -> {
-              if (keyspace.getRecord(new Key(key.getBytes(UTF_8))) == null) {
-                simulator.schedule(
-                    POLL_PERIOD.dividedBy(2), () -> pollProbe(node, key, writeNanos));
-              }
-            });
+    // Reads see the key only once its slot group is repaired, which `seconds` measures.
+    int partition = deployment.getPartition(key);
+    Topology.Node leader =
+        deployment.getCore(node).getTopology().partitions().get(partition).leader();
+    if (leader == null
+        || deployment
+                .hosts
+                .get(leader.name())
+                .store
+                .openPartition(partition)
+                .getMetadata(new Key(key.getBytes(UTF_8)))
+            == null) {
+      simulator.schedule(POLL_PERIOD.dividedBy(2), () -> pollProbe(node, key, writeNanos));
+    }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.partition.Replica;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
+import io.headwater.replication.KeyVersion;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.simulation.SimulatedBottleneck;
@@ -61,6 +62,17 @@ class ExactGroupsTest {
             .findFirst()
             .orElseThrow();
     assertThat(deployment.hasKey("b-1", firstKey)).isFalse();
+    assertThat(
+            deployment
+                .awaitResult(
+                    deployment
+                        .getCore("b-1")
+                        .findPartition(0)
+                        .getKeyVersion(createKey(firstKey).getBytes()))
+                .state())
+        .isEqualTo(KeyVersion.State.ABSENT);
+    assertThat(deployment.getStatus("b-1").keyCount()).isZero();
+    assertThat(deployment.getCore("b-1").getKeyCount(0)).isZero();
     sites.assertConvergence();
     assertThat(deployment.hasKey("b-1", firstKey)).isTrue();
   }

@@ -121,7 +121,7 @@ class ForwardedWritesTest {
     WatchedKey watched = watchKey("k");
     sites.cutSite("c");
     forwardCommands("b", "SET k 1100");
-    sites.awaitResult(sites.getOperations("c-1").promoteSite(false, 0));
+    sites.awaitResult(sites.getOperations("c-1").forcePromotion(false, 0));
     sites.simulator.runFor(Duration.ofSeconds(5));
 
     var transaction = new Transaction(List.of(watched));

@@ -346,5 +346,9 @@ class QuarantineTest {
 
   private void assertQuarantined(String key) {
     assertThat(sites.runTransaction("c", "EXISTS " + key)).as(key).startsWith("-DIVERGED");
+    var partition =
+        sites.deployment.getCore("c-1").findPartition(sites.deployment.getPartition(key));
+    assertThat(sites.deployment.awaitResult(partition.getKeyVersion(key.getBytes(UTF_8))).serving())
+        .isFalse();
   }
 }

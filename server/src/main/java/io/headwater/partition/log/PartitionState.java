@@ -107,6 +107,11 @@ public record PartitionState(
     return undo.groups();
   }
 
+  /** Returns the number of stored records minus the number that reads see. */
+  public long getUnpublishedKeyCount() {
+    return undo.addedKeyCounts().computeSum();
+  }
+
   public boolean isRollingBack() {
     return undo.rollbackGroups() != SlotGroups.NONE;
   }

@@ -25,15 +25,15 @@ public record UndoRow(
     @Nullable KeyMetadata metadata, DivergenceHook.Verdict verdict, boolean delta, byte[] payload) {
   private static final byte[] NO_PAYLOAD = {};
 
-  /** Returns the row that restores {@code published} once the key has the state {@code next}. */
+  /** Returns the row that restores {@code published}, as a delta from {@code base} if not null. */
   public static UndoRow createRow(
-      @Nullable KeyState published, KeyState next, DivergenceHook.Verdict verdict) {
+      @Nullable KeyState published, byte @Nullable [] base, DivergenceHook.Verdict verdict) {
     if (published == null || published.record() == null) {
       return new UndoRow(
           published == null ? null : published.metadata(), verdict, false, NO_PAYLOAD);
     }
     byte[] record = published.record();
-    byte[] payload = next.record() == null ? record : Deltas.encodeDelta(next.record(), record);
+    byte[] payload = base == null ? record : Deltas.encodeDelta(base, record);
     boolean delta = payload.length < record.length;
     return new UndoRow(published.metadata(), verdict, delta, delta ? payload : record);
   }

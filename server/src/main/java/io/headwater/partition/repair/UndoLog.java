@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * evaluated state with the applied one.
  */
 public final class UndoLog {
+  /**
+   * Every change of a key replaces its row's delta, which grows with each. A larger record is
+   * therefore kept whole from its second change on, and its row is then never written again.
+   */
+  private static final int MAX_REENCODED_RECORD_BYTES = 8 << 10;
+
   private UndoLog() {}
 
   /**
@@ -61,8 +67,12 @@ public final class UndoLog {
       state = state.withDivergence(state.divergence().addKey(key, verdict));
     }
     if (row == null || row.delta() || verdictChanged) {
-      entry.changeRow(
-          Table.UNDO_ROWS, rowKey, UndoRow.createRow(published, next, verdict).encodeRow());
+      boolean whole =
+          row != null
+              && published != null
+              && published.metadata().recordBytes() > MAX_REENCODED_RECORD_BYTES;
+      UndoRow nextRow = UndoRow.createRow(published, whole ? null : next.record(), verdict);
+      entry.changeRow(Table.UNDO_ROWS, rowKey, nextRow.encodeRow());
     }
     long rowBytes = entry.getEntryBytes() - startBytes;
     entry.setState(

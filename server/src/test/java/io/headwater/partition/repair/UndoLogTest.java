@@ -72,6 +72,25 @@ class UndoLogTest {
   }
 
   @Test
+  void repeatedChangesOfALargeRecordDoNotRewriteItsRow() {
+    String value = "x".repeat(100_000);
+    partition.writeKeys(List.of(CHANGED), value);
+    partition.repairKeys(List.of(CHANGED), value + 1);
+    partition.repairKeys(List.of(CHANGED), value + 2);
+
+    long[] entryBytes = {0};
+    partition.commitEntry(
+        leader -> {
+          partition.repairKey(leader, CHANGED, 99, value + 3);
+          entryBytes[0] = leader.getEntryBuilder().getEntryBytes();
+        });
+
+    assertThat(entryBytes[0])
+        .isEqualTo(CHANGED.getBytes().length + PartitionHarness.createRecord(value + 3).length);
+    assertThat(partition.readValue(harness.waitForLeader(), CHANGED)).isEqualTo(value);
+  }
+
+  @Test
   void leaderIgnoresACommittedUnpublishedChange() {
     repairKeys();
 
