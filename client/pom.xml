@@ -3,7 +3,7 @@
   <parent>
     <groupId>io.headwater</groupId>
     <artifactId>headwater-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>headwater-client</artifactId>
   <description>Cluster and admin clients for the project's tools.</description>

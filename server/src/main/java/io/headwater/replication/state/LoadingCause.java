@@ -19,7 +19,7 @@ public enum LoadingCause {
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
   RESTORING("a restore is loading a backup"),
   RESTORED(
-      "a backup is loaded; run `sink resume` at the source, or repeat `restore --as source` if this site is to be the source"),
+      "a backup is loaded; run `sink resume` at the source, or, if this site is to be the source, repeat an interrupted `restore --as source` or run `promote --force`"),
   AWAITING_ADMISSION("the data is complete, and the site waits for its admission"),
   AWAITING_FORK(
       "this site is the candidate of a promotion that has not finished; repeat `promote` if it was interrupted");

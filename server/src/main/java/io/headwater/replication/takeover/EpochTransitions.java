@@ -320,10 +320,9 @@ public final class EpochTransitions {
                 new KnownEpoch(directive.epoch(), directive.sourceSite(), 0, /* forced= */ true)));
   }
 
-  /** A rival of a forced epoch may have had a lower one, and may have raised that since. */
+  /** The successor of a forced epoch may continue a rival's branch, even with the same source. */
   private static boolean leavesForcedEpoch(ReplicationState state, SiteDirective directive) {
-    return !directive.sourceSite().equals(state.sourceSite)
-        && directive.knownEpochs().stream()
-            .anyMatch(known -> known.epoch() == state.epoch && known.forced());
+    return directive.knownEpochs().stream()
+        .anyMatch(known -> known.epoch() == state.epoch && known.forced());
   }
 }

@@ -135,6 +135,26 @@ final class UnknownProgressTest {
   }
 
   @Test
+  void lagIsUnknownOnceASinkLeavesAForcedEpoch() {
+    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(4));
+    Site siteD = sites.deployment.sites.getLast();
+    sites.splitSites(sites.siteB, siteD);
+    sites.runForSeconds(10);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.replicateWrite(sites.siteB, sites.getKey(0), siteD);
+    sites.runForSeconds(2);
+    Instant completeTime = sites.getStatus(siteD).upstream().completeThrough();
+    assertThat(completeTime).isAfter(Instant.EPOCH);
+    sites.dropMessages(siteD, SourceMessage.class);
+
+    // The same source ratifies its epoch, and might have continued a rival's branch instead.
+    sites.splitSites(sites.siteA);
+    sites.runForSeconds(15);
+
+    assertThat(sites.getStatus(siteD).upstream().completeThrough()).isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
   void lagOfALearnerIsUnknownOnceItHasPromisedAnotherEpoch() {
     var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(4));
     Site siteD = sites.deployment.sites.getLast();
