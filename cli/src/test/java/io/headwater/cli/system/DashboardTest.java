@@ -89,7 +89,11 @@ class DashboardTest {
     lookUpKey("lost:1", "site-a – no answer", "site-b sink absent");
     deployment.runOnSite("kill", SOURCE);
     deployment.runAdmin(SINK, "promote", "--yes").assertSuccess();
-    browser.awaitText("#sites", "Takeover from site-a · epoch 2 provisional", "loss window");
+    browser.awaitText(
+        "#sites",
+        "Takeover from site-a · epoch 2 revocable",
+        "loss window",
+        "may still accept writes");
 
     deployment.runLocal("link", "heal");
     browser.awaitText("#sites", "the nodes of site-a are down");
