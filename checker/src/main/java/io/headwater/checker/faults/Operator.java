@@ -226,7 +226,7 @@ public record Operator(
             .toList();
     for (JsonNode report : reports) {
       String name = report.required("name").asText();
-      if (report.path("cause").asText().contains("sink reset")
+      if (report.path("waiting").path("required_command").asText().equals("sink_reset")
           && resetStarts.putIfAbsent(name, recorder.getTimeMicros()) == null) {
         printProgress("  reset of " + name);
         runCommand(source, "/v1/sink/reset", Map.of("sink", name, "yes", true));

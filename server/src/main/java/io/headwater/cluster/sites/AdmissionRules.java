@@ -131,11 +131,19 @@ record AdmissionRules(
     return member != null && member.incarnation() == SiteMember.NO_INCARNATION;
   }
 
+  /**
+   * Any later fork can continue the branch of a forced epoch, so once there is one, only a copy of
+   * the current source counts.
+   */
   private boolean isReconciled(SiteMember member) {
-    return member.reconciledEpoch() != Epochs.NONE
+    long reconciledEpoch = member.reconciledEpoch();
+    return reconciledEpoch != Epochs.NONE
         && document.epochs().listActiveEpochs().stream()
             .filter(EpochRecord::forced)
-            .allMatch(record -> record.epoch() <= member.reconciledEpoch());
+            .allMatch(
+                record ->
+                    reconciledEpoch
+                        >= Math.max(record.epoch(), document.epochs().sourceSinceEpoch()));
   }
 
   /** Returns why the other members' reports do not rule out a later source, or null if they do. */

@@ -70,6 +70,33 @@ final class MembershipRuleTest {
     sites.checkConvergence();
   }
 
+  /** A forced branch can win after the epoch in which the emptied site was last a copy. */
+  @Test
+  void emptiedSourceNeedsAResetOnceAnEarlierForcedBranchHasWon() {
+    KeyHistory key = sites.getKey(0);
+    sites.isolateSite(sites.siteC);
+    sites.replicateWrite(sites.siteA, key, sites.siteB);
+    sites.forcePromotion(sites.siteC, 0);
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage;
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    // Site A answers, so the epoch has a majority. Without a drain, site A serves nothing as a
+    // sink.
+    sites.forcePromotion(sites.siteB, 1);
+    sites.runForSeconds(6);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.wipeSite(sites.siteB);
+    sites.runForSeconds(10);
+    sites.deliverAllMessages();
+    sites.promoteSite(sites.siteA, 0);
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(30);
+
+    assertThat(sites.readKey(sites.siteA, key)).isEqualTo(-1);
+    assertThat(sites.tryRead(sites.siteB, key)).isFalse();
+    sites.checkConvergence();
+  }
+
   /** WITHOUT_SHOWN_POSITION_AT_ADMISSION */
   @Test
   void admittedSiteRefusesWhatAForcedPromotionLacks() {
