@@ -437,6 +437,7 @@ final class SinkMembershipTest {
   }
 
   private void removeSink(Site source, Site sink, boolean force) {
+    sink.membershipChanged = true;
     sites.deployment.history.quorumOverridden = true;
     Operator operator = sites.deployment.operator;
     var _ =
