@@ -81,3 +81,28 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 It sees only replies, so it exempts a former source while it rejoins, a reset sink, and the keys that were quarantined when its
 operator ran `discard`. It accepts `-DIVERGED` and a `sink reset` only after `promote --force`. Positions cannot order two
 branches there, so it compares counters and lists by value. A window is final only once `unanswered_sites` is empty (row 14). Its exemption for reported conflicts is deleted.
+
+## What the seeds found
+
+The server changed between the runs, and each change gives a seed another schedule, so the runs do not add up to one result.
+The target of 30,000 seeds on one commit was not reached: a seed costs about 1.5 CPU-seconds.
+
+| Run | Seeds | Passed | Failed |
+|--:|---|--:|--:|
+| 1 | All ranges | 1,730 | 7 |
+| 2 | From 500,000,000 | 923 | 3 |
+| 3 | Ranges 0, 1, 2 and 5 | 1,063 | 3 |
+| 4 | From 500,000,000 | 2,845 | 3 |
+
+| Find | Kind |
+|---|---|
+| A joining site served before a majority knew of it, and an unforced promotion then lacked what it had shown. | Wrong answer, fixed |
+| A source on older disks reused versions without a marker after the removal of the sink that contradicted it. | Wrong answer, fixed |
+| An emptied site was admitted although a forced branch had won after the site was last exact. | Wrong answer, fixed |
+| Windows started after lost writes when a fork omitted an epoch, and one ended before a reply. | Wrong report, fixed |
+| Learners, and sinks that left a forced epoch, kept a lag that no longer held. | Wrong report, fixed |
+| A copy between two branches of one epoch never ended, and neither did a ratification beside an emptied sink. | Stall, fixed |
+| `OutboundSession.isInQueue` replays from a sink's stream position even if that lies on a rolled-back branch. Inside a transaction's row, `QueueBuffer` reports damage. | Stall, open |
+
+The checkers were wrong twice in ways that failed many seeds. A leader may read a committed publication before any replica has applied it.
+And a source on older disks can fork one epoch twice, at different positions.
