@@ -81,3 +81,11 @@ That is negligible for dozens of epochs. For many hundreds, the history should m
 `replication.migration` reads the states of 0.1.0 to 0.3.0. A group in the middle of an old repair is *inexact*: it is no donor, and only `--force`
 forks it. Pending offers are dropped, because their site still holds those records and lists them. A restored source that was
 still awaiting its sinks becomes a learner at its backup's position. `EarlierStateTest` uses states that the released builds have encoded.
+
+## Two late seeds
+
+- **500030914, understated lag.** A sink in a forced epoch kept its lag when the same site was promoted again, although the new epoch
+  continued a rival's branch. It now forgets its lag whenever it leaves a forced epoch. A ratification thus makes the lag unknown until the next mark.
+- **500032263, a partition without a leader.** After a rollback of the source, a sink's stream position lay on the lost branch. The
+  source replayed from that sequence number, which was inside a transaction of its queue, and took that for damage. It now repairs a sink
+  with a gap if a marker lies between its complete position and its stream position. The seed is the only regression test, and failed before the fix.

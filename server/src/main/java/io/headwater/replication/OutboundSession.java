@@ -5,6 +5,7 @@ import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
+import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.SourceTime;
@@ -270,7 +271,20 @@ final class OutboundSession {
   private boolean isInQueue(SinkMessage.Hello received) {
     Version position = received.position();
     return !context.getPendingState().getState().queueStart().position().isAfter(position)
-        && (position.epoch() == context.state().epoch || received.isComplete());
+        && (received.isComplete()
+            || (position.epoch() == context.state().epoch && !mayPrecedeRollback(received)));
+  }
+
+  /**
+   * Returns whether the stream position of a sink with a gap may be on a branch that older disks
+   * have lost. The same sequence number can lie inside a transaction of the queue.
+   */
+  private boolean mayPrecedeRollback(SinkMessage.Hello received) {
+    Version complete = received.coverage().getCompletePosition(received.position());
+    return context.state().history.branches().stream()
+        .filter(History.Branch::isMarker)
+        .map(History.Branch::getStart)
+        .anyMatch(start -> !complete.isAfter(start) && received.position().isAfter(start));
   }
 
   private void receiveAck(SinkMessage.Ack ack) {
