@@ -102,7 +102,7 @@ The target of 30,000 seeds on one commit was not reached: a seed costs about 1.5
 | Windows started after lost writes when a fork omitted an epoch, and one ended before a reply. | Wrong report, fixed |
 | Learners, and sinks that left a forced epoch, kept a lag that no longer held. | Wrong report, fixed |
 | A copy between two branches of one epoch never ended, and neither did a ratification beside an emptied sink. | Stall, fixed |
-| `OutboundSession.isInQueue` replays from a sink's stream position even if that lies on a rolled-back branch. Inside a transaction's row, `QueueBuffer` reports damage. | Stall, open |
+| A source replayed its queue from a position on a rolled-back branch, and reported damage. | Stall, fixed after run 4 |
 
 The checkers were wrong twice in ways that failed many seeds. A leader may read a committed publication before any replica has applied it.
 And a source on older disks can fork one epoch twice, at different positions.
