@@ -194,6 +194,8 @@ final class RivalEpochTest {
     sites.isolateAllSites();
     promoteSecondSite();
 
+    // Site A stays listed until it has reported that it is an exact copy.
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).promotion().unansweredSites().size() < 2);
     PromotionReport provisional = sites.getStatus(sites.siteC).promotion();
     assertThat(provisional.unansweredSites()).containsExactly(sites.siteB.name);
     Instant healTime = sites.getWallTime(sites.siteB);
