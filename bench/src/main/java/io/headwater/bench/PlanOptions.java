@@ -1,5 +1,6 @@
 package io.headwater.bench;
 
+import static io.headwater.bench.Profile.PEAK_CUT_SECONDS;
 import static io.headwater.bench.recording.BenchmarkPlan.PEAK_WRITES_PER_SECOND;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,7 +15,6 @@ import io.headwater.workload.ValueFormat;
 import io.headwater.workload.WorkloadConfig;
 import io.headwater.workload.WorkloadConfig.Writers;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +33,16 @@ final class PlanOptions {
   private static final String REPLICATION_FACTOR_KEY = "cluster.replication_factor";
 
   private static final double PEAK_LINK_MBPS = 941;
-  private static final double PEAK_CUT_SECONDS = 1200;
   private static final int PEAK_CONCURRENT_PLAYERS = 3_000_000;
   private static final int READS_PER_WRITE = 5;
-  private static final int ONE_MACHINE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 20;
-  private static final int SLICE_WRITES_PER_SECOND = PEAK_WRITES_PER_SECOND / 40;
   private static final long SLICE_KEY_COUNT = 50_000_000;
-  private static final int SLICE_DATA_TO_MEMORY_RATIO = 5;
+  private static final int UNCACHED_DATA_TO_MEMORY_RATIO = 5;
+  private static final int SPARSE_PLAYER_FACTOR = 4;
+
+  /** Leaves two players without a session for each that has one, so that few players return. */
+  private static final int SPARSE_KEYS_PER_CONCURRENT_PLAYER = 3 * WorkloadConfig.KEYS_PER_PLAYER;
+
+  private static final long COPY_SET_QUEUE_MAX_BYTES = 10L << 30;
   private static final int ONE_MACHINE_CORE_COUNT = 32;
   private static final int SMALL_MACHINE_WRITES_PER_CORE = 300;
   private static final int REQUESTS_PER_THREAD = 30_000;
@@ -51,38 +54,10 @@ final class PlanOptions {
   private static final double PEAK_NODE_WRITE_COUNT =
       PEAK_WRITES_PER_SECOND * 5 / 40.0 * PEAK_CUT_SECONDS;
 
-  /** Sets of defaults. */
-  enum Profile {
-    QUICK(500_000, 20, 30, 120, 20, 4L << 30),
-    FULL(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30),
-    SLICE(2_000_000, 90, 120, PEAK_CUT_SECONDS, 60, 8L << 30);
-
-    private final long keyCount;
-    private final double warmUpSeconds;
-    private final double steadySeconds;
-    private final double cutSeconds;
-    private final double settleSeconds;
-    private final long maxNodeMemoryBytes;
-
-    Profile(
-        long keyCount,
-        double warmUpSeconds,
-        double steadySeconds,
-        double cutSeconds,
-        double settleSeconds,
-        long maxNodeMemoryBytes) {
-      this.keyCount = keyCount;
-      this.warmUpSeconds = warmUpSeconds;
-      this.steadySeconds = steadySeconds;
-      this.cutSeconds = cutSeconds;
-      this.settleSeconds = settleSeconds;
-      this.maxNodeMemoryBytes = maxNodeMemoryBytes;
-    }
-  }
-
   @Option(
       names = "--profile",
-      description = "quick; full, for 1/20 of the load; or slice, for one node of 40.")
+      description =
+          "quick; full, for 1/20 of the load; slice, for one node of 40; or copy-set, for five.")
   Profile profile = Profile.QUICK;
 
   @Option(
@@ -95,7 +70,7 @@ final class PlanOptions {
       description = "default, or overflow: a small queue, and source restarts during the cut.")
   Recovery recovery = Recovery.DEFAULT;
 
-  @Option(names = "--workload", description = "The writers: sessions, zipf or uniform.")
+  @Option(names = "--workload", description = "The writers: sessions, sparse, zipf or uniform.")
   Writers writers = Writers.SESSIONS;
 
   @Option(
@@ -202,7 +177,7 @@ final class PlanOptions {
   @Option(
       names = "--limit-page-cache",
       negatable = true,
-      description = "Count a local node's page cache toward its memory. Default: with slice.")
+      description = "Count a local node's page cache toward its memory. Default: slice, copy-set.")
   @Nullable Boolean pageCacheLimited;
 
   @Option(
@@ -244,7 +219,7 @@ final class PlanOptions {
   }
 
   String getProfileName() {
-    return profile.name().toLowerCase(Locale.ROOT);
+    return profile.toString();
   }
 
   static double computeLinkMbps(int writesPerSecond) {
@@ -255,7 +230,7 @@ final class PlanOptions {
     int defaultRate =
         profile == Profile.QUICK && machine != null && machine.coreCount() < ONE_MACHINE_CORE_COUNT
             ? SMALL_MACHINE_WRITES_PER_CORE * machine.coreCount()
-            : profile == Profile.SLICE ? SLICE_WRITES_PER_SECOND : ONE_MACHINE_WRITES_PER_SECOND;
+            : profile.writesPerSecond;
     int writes = requireNonNullElse(writesPerSecond, defaultRate);
     requireRange("--write-rate", writes, 1, 10_000_000);
     int reads = requireNonNullElse(readsPerSecond, READS_PER_WRITE * writes);
@@ -298,13 +273,17 @@ final class PlanOptions {
   }
 
   private WorkloadConfig createWorkload(double cutWriteCount, BenchmarkPlan.Load load) {
-    long keys = requireNonNullElse(keyCount, profile.keyCount);
-    requireRange("--keys", keys, 100L * load.countStreams(), MAX_KEY_COUNT);
-    int playerCount = (int) (keys / WorkloadConfig.KEYS_PER_PLAYER);
     double scale = cutWriteCount / (PEAK_WRITES_PER_SECOND * PEAK_CUT_SECONDS);
     int scaledPlayers = (int) Math.ceil(PEAK_CONCURRENT_PLAYERS * scale);
-    int players = requireNonNullElse(concurrentPlayerCount, scaledPlayers);
-    if (writers == Writers.SESSIONS) {
+    boolean sparse = writers == Writers.SPARSE;
+    int players =
+        requireNonNullElse(
+            concurrentPlayerCount, (sparse ? SPARSE_PLAYER_FACTOR : 1) * scaledPlayers);
+    long sparseKeys = sparse ? (long) SPARSE_KEYS_PER_CONCURRENT_PLAYER * players : 0;
+    long keys = requireNonNullElse(keyCount, Math.max(profile.keyCount, sparseKeys));
+    requireRange("--keys", keys, 100L * load.countStreams(), MAX_KEY_COUNT);
+    int playerCount = (int) (keys / WorkloadConfig.KEYS_PER_PLAYER);
+    if (writers.hasSessions()) {
       requireRange("--players (at most an eighth of --keys)", players, 1, playerCount / 2);
     }
     double writesPerSession =
@@ -315,10 +294,10 @@ final class PlanOptions {
 
   private BenchmarkPlan.Cluster createCluster(
       int writeRate, double cutWriteCount, long dataBytes, @Nullable Machine machine) {
-    int nodeCount = requireNonNullElse(this.nodeCount, profile == Profile.SLICE ? 1 : 3);
+    int nodeCount = requireNonNullElse(this.nodeCount, profile.nodeCount);
     requireRange("--nodes", nodeCount, 1, 1000);
     boolean limited =
-        requireNonNullElse(pageCacheLimited, profile == Profile.SLICE && machine != null);
+        requireNonNullElse(pageCacheLimited, profile.exceedsMemory() && machine != null);
     if (limited && machine == null) {
       throw new IllegalArgumentException("--limit-page-cache cannot be combined with --site");
     }
@@ -334,19 +313,21 @@ final class PlanOptions {
       double nodeWriteCount = cutWriteCount * replicationFactor / nodeCount;
       double boundScale = nodeWriteCount / PEAK_NODE_WRITE_COUNT;
       double overflowBound = OVERFLOW_QUEUE_FRACTION * QUEUE_BYTES_PER_WRITE * nodeWriteCount;
+      long queueMaxBytes =
+          profile == Profile.COPY_SET
+              ? COPY_SET_QUEUE_MAX_BYTES
+              : NodeConfig.Replication.DEFAULT_QUEUE_MAX_BYTES;
       resolved.putIfAbsent(
           QUEUE_KEY,
-          formatBytes(
-              recovery == Recovery.OVERFLOW
-                  ? overflowBound
-                  : boundScale * NodeConfig.Replication.DEFAULT_QUEUE_MAX_BYTES));
+          formatBytes(recovery == Recovery.OVERFLOW ? overflowBound : boundScale * queueMaxBytes));
       resolved.putIfAbsent(
           TOMBSTONE_KEY,
           formatBytes(boundScale * NodeConfig.Replication.DEFAULT_TOMBSTONE_MAX_BYTES));
       long share = machine.computeNodeShareBytes(siteCount * nodeCount);
-      if (profile == Profile.SLICE) {
+      if (profile.exceedsMemory()) {
         share =
-            Math.min(share, dataBytes * replicationFactor / nodeCount / SLICE_DATA_TO_MEMORY_RATIO);
+            Math.min(
+                share, dataBytes * replicationFactor / nodeCount / UNCACHED_DATA_TO_MEMORY_RATIO);
       }
       resolved.putIfAbsent(
           MEMORY_KEY,

@@ -47,6 +47,29 @@ class PlanOptionsTest {
   }
 
   @Test
+  void copySetProfileGivesFiveNodesTheTargetLoadPerNode() {
+    BenchmarkPlan plan = createPlan(new Machine(256, 1L << 40), "--profile=copy-set");
+    assertThat(plan.profile()).isEqualTo("copy-set");
+    assertThat(plan.cluster().nodeCount()).isEqualTo(5);
+    assertThat(plan.load().writesPerSecond()).isEqualTo(37_500);
+    assertThat(plan.load().readsPerSecond()).isEqualTo(187_500);
+    assertThat(plan.cluster().linkMbps()).isCloseTo(118, within(0.5));
+    assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(375_000);
+    assertThat(plan.countWorkloadKeys()).isEqualTo(8_000_000);
+    assertThat(plan.cluster().queueMaxBytes()).isEqualTo(10L << 30);
+    assertThat(plan.cluster().pageCacheLimited()).isTrue();
+    assertThat(plan.cluster().nodeMemoryBytes()).isBetween(2L << 30, plan.estimateDataBytes() / 5);
+  }
+
+  @Test
+  void sparseWorkloadHasFourTimesThePlayersAndTheSamePlayTime() {
+    BenchmarkPlan plan = createPlan(LARGE_MACHINE, "--profile=full --workload=sparse");
+    assertThat(plan.workload().concurrentPlayerCount()).isEqualTo(600_000);
+    assertThat(plan.workload().meanWritesPerSession()).isEqualTo(15_000 * 1800 / 600_000.0);
+    assertThat(plan.workload().playerCount()).isEqualTo(3 * 600_000);
+  }
+
+  @Test
   void quickProfileScalesTheLinkAndTheSessionsWithTheMachine() {
     BenchmarkPlan plan = createPlan(SMALL_MACHINE, "--profile=quick");
     assertThat(plan.load().writesPerSecond()).isEqualTo(600);
@@ -70,6 +93,7 @@ class PlanOptionsTest {
     "--cut=20,--cut",
     "--filler-keys=-1,--filler-keys is -1",
     "--keys=1000,--players",
+    "--workload=sparse --keys=400000,--players",
     "--sites=1,--sites is 1",
     "--fault=kill,--fault requires --mode steady",
     "--hot-key=30 --threads=4,--hot-key",

@@ -5,9 +5,9 @@ package io.headwater.workload;
  *
  * @param playerCount the initial data set has four keys per player: a profile, an inventory and two
  *     matches
- * @param concurrentPlayerCount the number of open sessions; used by {@link Writers#SESSIONS} only
+ * @param concurrentPlayerCount the number of open sessions; used if {@link Writers#hasSessions}
  * @param meanWritesPerSession the write rate times the mean play time, divided by {@code
- *     concurrentPlayerCount}; used by {@link Writers#SESSIONS} only
+ *     concurrentPlayerCount}; used if {@link Writers#hasSessions}
  */
 public record WorkloadConfig(
     long seed,
@@ -25,16 +25,22 @@ public record WorkloadConfig(
   public enum Writers {
     /** Concurrent players with equal write rates and exponentially distributed play times. */
     SESSIONS,
+    /** As {@link #SESSIONS}, with more players, each of whom writes less often. */
+    SPARSE,
     /** Zipf with exponent 0.99. */
     ZIPF,
-    UNIFORM
+    UNIFORM;
+
+    public boolean hasSessions() {
+      return this == SESSIONS || this == SPARSE;
+    }
   }
 
   public WorkloadConfig {
     if (playerCount < 1) {
       throw new IllegalArgumentException("playerCount=" + playerCount + " must be at least 1");
     }
-    if (writers == Writers.SESSIONS
+    if (writers.hasSessions()
         && (concurrentPlayerCount < 1 || concurrentPlayerCount > playerCount / 2)) {
       throw new IllegalArgumentException(
           "concurrentPlayerCount=%d must be between 1 and half of playerCount=%d"
