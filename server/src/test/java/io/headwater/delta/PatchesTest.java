@@ -40,6 +40,42 @@ class PatchesTest {
   }
 
   @Test
+  void composedReversePatchesRestoreTheFirstRecord() {
+    for (int seed = 0; seed < 2000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int alphabetSize = new int[] {2, 13, 256}[seed % 3];
+      byte[] first = createBytes(random, 1 + random.nextInt(1500), alphabetSize);
+      byte[] previous = first;
+      byte[] reverse = new EditWriter().toByteArray();
+      for (int step = 0; step < 10; step++) {
+        byte[] target =
+            editRecord(random, editRecord(random, previous, alphabetSize), alphabetSize);
+        byte[] delta =
+            random.nextInt(10) == 0
+                ? BlockSignatures.encodeDelta(BlockSignatures.computeSignatures(previous), target)
+                : Deltas.encodeDelta(previous, target);
+        reverse =
+            Patches.composePatches(
+                List.of(ReversePatches.invertDelta(previous, delta, target), reverse));
+        assertThat(Deltas.applyDelta(target, reverse))
+            .as("seed=%d step=%d", seed, step)
+            .isEqualTo(first);
+        previous = target;
+      }
+    }
+  }
+
+  @Test
+  void reversePatchHoldsOnlyTheReplacedBytes() {
+    byte[] base = createBytes(new SplittableRandom(1), 3000, 256);
+    byte[] target = base.clone();
+    System.arraycopy(createBytes(new SplittableRandom(2), 8, 256), 0, target, 1000, 8);
+
+    assertThat(ReversePatches.invertDelta(base, Deltas.encodeDelta(base, target), target))
+        .hasSizeLessThan(20);
+  }
+
+  @Test
   void repeatedChangesOfOneFieldDoNotGrowThePatch() {
     byte[] previous = createBytes(new SplittableRandom(-1), 3000, 256);
     List<byte[]> patches = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.headwater.partition.log;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.delta.Deltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -18,24 +17,27 @@ import org.jspecify.annotations.Nullable;
  * @param metadata null if the key had neither a record nor a tombstone
  * @param verdict that of the key's last change; unless it is {@code NONE}, the key has a {@link
  *     DivergedKey} row too
- * @param payload a delta from the stored record if {@code delta}, and otherwise the published
+ * @param payload a patch from the stored record if {@code delta}, and otherwise the published
  *     record, which is empty if there is none
  */
 public record UndoRow(
     @Nullable KeyMetadata metadata, DivergenceHook.Verdict verdict, boolean delta, byte[] payload) {
   private static final byte[] NO_PAYLOAD = {};
 
-  /** Returns the row that restores {@code published}, as a delta from {@code base} if not null. */
+  /**
+   * Returns the row that restores {@code published}.
+   *
+   * @param patch if not null, turns the stored record into that of {@code published}
+   */
   public static UndoRow createRow(
-      @Nullable KeyState published, byte @Nullable [] base, DivergenceHook.Verdict verdict) {
+      @Nullable KeyState published, byte @Nullable [] patch, DivergenceHook.Verdict verdict) {
     if (published == null || published.record() == null) {
       return new UndoRow(
           published == null ? null : published.metadata(), verdict, false, NO_PAYLOAD);
     }
-    byte[] record = published.record();
-    byte[] payload = base == null ? record : Deltas.encodeDelta(base, record);
-    boolean delta = payload.length < record.length;
-    return new UndoRow(published.metadata(), verdict, delta, delta ? payload : record);
+    return patch != null && patch.length < published.record().length
+        ? new UndoRow(published.metadata(), verdict, true, patch)
+        : new UndoRow(published.metadata(), verdict, false, published.record());
   }
 
   public static UndoRow decodeRow(byte[] value) {

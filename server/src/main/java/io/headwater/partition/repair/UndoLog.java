@@ -1,5 +1,7 @@
 package io.headwater.partition.repair;
 
+import io.headwater.delta.Patches;
+import io.headwater.delta.ReversePatches;
 import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.partition.leader.PendingState;
@@ -13,6 +15,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.SlotGroups;
 import io.headwater.storage.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UndoLog {
   /**
-   * Every change of a key replaces its row's delta, which grows with each. A larger record is
+   * Every change of a key replaces its row's patch, which grows with each. A larger record is
    * therefore kept whole from its second change on, and its row is then never written again.
    */
-  private static final int MAX_REENCODED_RECORD_BYTES = 8 << 10;
+  private static final int MAX_RECOMPOSED_RECORD_BYTES = 8 << 10;
 
   private UndoLog() {}
 
@@ -67,11 +70,8 @@ public final class UndoLog {
       state = state.withDivergence(state.divergence().addKey(key, verdict));
     }
     if (row == null || row.delta() || verdictChanged) {
-      boolean whole =
-          row != null
-              && published != null
-              && published.metadata().recordBytes() > MAX_REENCODED_RECORD_BYTES;
-      UndoRow nextRow = UndoRow.createRow(published, whole ? null : next.record(), verdict);
+      UndoRow nextRow =
+          UndoRow.createRow(published, createReversePatch(row, current, next, delta), verdict);
       entry.changeRow(Table.UNDO_ROWS, rowKey, nextRow.encodeRow());
     }
     long rowBytes = entry.getEntryBytes() - startBytes;
@@ -136,6 +136,26 @@ public final class UndoLog {
   public static long getPendingGroups(PartitionLeader leader) {
     long evaluatedGroups = leader.getPendingState().getState().undo().groups();
     return evaluatedGroups ^ leader.getReplica().getAppliedState().undo().groups();
+  }
+
+  /**
+   * Returns a patch from {@code next} to the published record, or null if that is kept whole.
+   *
+   * @param row the key's row before the change from {@code current}
+   */
+  private static byte @Nullable [] createReversePatch(
+      @Nullable UndoRow row, @Nullable KeyState current, KeyState next, byte @Nullable [] delta) {
+    byte[] base = current == null ? null : current.record();
+    if (base == null
+        || next.record() == null
+        || delta == null
+        || (row != null && (!row.delta() || base.length > MAX_RECOMPOSED_RECORD_BYTES))) {
+      return null;
+    }
+    byte[] patch = ReversePatches.invertDelta(base, delta, next.record());
+    return patch == null || row == null
+        ? patch
+        : Patches.composePatches(List.of(patch, row.payload()));
   }
 
   private static @Nullable UndoRow findRow(
