@@ -90,20 +90,27 @@ final class SketchExchange {
    */
   int addParts(ActiveRange range, List<LeafRange> differingLeaves) {
     List<LeafRange> parts = new ArrayList<>();
+    int countedEnd = 0;
+    long partKeyCount = 0;
     for (LeafRange differing : differingLeaves) {
       for (int leaf = differing.start(); leaf < differing.end(); leaf++) {
-        boolean fits =
-            !parts.isEmpty()
-                && context
-                        .getStore()
-                        .summarizeLeaves(new LeafRange(parts.getLast().start(), leaf + 1))
-                        .keyCount()
-                    <= MAX_SKETCH_KEYS;
-        parts.add(new LeafRange(fits ? parts.removeLast().start() : leaf, leaf + 1));
+        // A part also covers the equal leaves between its differing ones.
+        partKeyCount += countKeys(countedEnd, leaf + 1);
+        countedEnd = leaf + 1;
+        if (!parts.isEmpty() && partKeyCount <= MAX_SKETCH_KEYS) {
+          parts.add(new LeafRange(parts.removeLast().start(), leaf + 1));
+        } else {
+          parts.add(new LeafRange(leaf, leaf + 1));
+          partKeyCount = countKeys(leaf, leaf + 1);
+        }
       }
     }
     parts.forEach(leaves -> waitingParts.add(new Part(range, new SketchRange(leaves), 0)));
     return parts.size();
+  }
+
+  private long countKeys(int startLeaf, int endLeaf) {
+    return context.getStore().summarizeLeaves(new LeafRange(startLeaf, endLeaf)).keyCount();
   }
 
   boolean hasParts() {
