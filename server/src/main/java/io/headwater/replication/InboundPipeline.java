@@ -88,6 +88,9 @@ final class InboundPipeline {
   private final FullsyncReceiver fullsyncReceiver;
   private final Deque<Received> inbox = new ArrayDeque<>();
 
+  /** The number of packets of {@link #inbox} that have changes. */
+  private int changePacketCount;
+
   /** Where the first packet of {@link #inbox} continues, if it is a repair of several entries. */
   private int nextStatementIndex;
 
@@ -156,6 +159,7 @@ final class InboundPipeline {
     if (!packetLost) {
       inboxMemory.chargeBytes(packet.estimateHeapBytes());
       inbox.add(new Received(packet, message));
+      changePacketCount += inbox.getLast().hasChanges() ? 1 : 0;
       processInbox();
     } else if (inbox.isEmpty()) {
       resetSession();
@@ -241,11 +245,13 @@ final class InboundPipeline {
   }
 
   private boolean isBatchAllowed() {
+    // A packet without changes gets no entry of its own, unless it would hold up later changes.
+    int maxUnappliedCount = changePacketCount > 0 ? MAX_UNAPPLIED_ENTRIES : 1;
     // After a cut, the link back may connect a little later. It would drop the Hello until then.
     return !inbox.isEmpty()
         && !isWaitingForEntries(inbox.element())
         && (evaluatedOffset > 0 || channel.getLink().isConnected())
-        && batches.getUnappliedCount() < (inbox.element().hasChanges() ? MAX_UNAPPLIED_ENTRIES : 1);
+        && batches.getUnappliedCount() < maxUnappliedCount;
   }
 
   /** Returns whether the next packet can be evaluated now; a throttled one starts its wait. */
@@ -314,6 +320,7 @@ final class InboundPipeline {
     }
     if (nextStatementIndex == 0) {
       inbox.remove();
+      changePacketCount -= received.hasChanges() ? 1 : 0;
       inboxMemory.releaseBytes(received.packet.estimateHeapBytes());
       announcedBytes =
           received.message instanceof SourceMessage.Reserve reserve ? reserve.recordBytes() : 0;

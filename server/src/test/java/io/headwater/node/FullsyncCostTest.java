@@ -44,8 +44,7 @@ class FullsyncCostTest {
 
     for (int index = 3_000; index < 3_010; index++) {
       sites.writeKeys(index, index + 1, written -> editValue(written, 1));
-      // The second write queues behind the repairs that left before the link slowed down.
-      sites.deployment.simulator.runFor(Duration.ofSeconds(index == 3_001 ? 2 : 1));
+      sites.deployment.simulator.runFor(Duration.ofSeconds(1));
       var sinkStore =
           sites
               .deployment
