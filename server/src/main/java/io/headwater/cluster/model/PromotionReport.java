@@ -165,20 +165,27 @@ public record PromotionReport(
 
     List<RemovedSite> removedSites = listRemovedSites(promotions.values());
     // A window that is inherited in only some partitions counts in all of them.
+    List<EpochWindow> currentWindows =
+        windowsByEpoch.values().stream()
+            .filter(window -> !empty && !window.inherited())
+            .filter(
+                window ->
+                    window.closed()
+                        || removedSites.stream()
+                            .noneMatch(removed -> removed.site().equals(window.source())))
+            .toList();
     Instant start =
         Stream.concat(
                 partitions.stream().map(Partition::start),
-                windowsByEpoch.values().stream()
-                    .filter(window -> !empty && !window.inherited())
-                    .filter(
-                        window ->
-                            window.closed()
-                                || removedSites.stream()
-                                    .noneMatch(removed -> removed.site().equals(window.source())))
-                    .map(EpochWindow::start))
+                currentWindows.stream().map(EpochWindow::start))
             .min(Comparator.naturalOrder())
             .orElseThrow();
-
+    Instant end =
+        Stream.concat(
+                partitions.stream().map(Partition::end),
+                currentWindows.stream().map(EpochWindow::end))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
     return new PromotionReport(
         Epochs.getNumber(epoch),
         promotions.firstEntry().getValue().previousSource(),
@@ -192,7 +199,7 @@ public record PromotionReport(
                 .mapToLong(Promotion::completeThroughMillis)
                 .min()
                 .orElseThrow()),
-        new LossWindow(start, Instant.ofEpochMilli(endMillis), fenced),
+        new LossWindow(start, end, fenced),
         List.copyOf(windowsByEpoch.values()),
         unansweredSites,
         removedSites,

@@ -296,15 +296,16 @@ final class CandidacyDriver {
     if (candidacy.forking()) {
       return document;
     }
-    SiteMetadata result = PromiseRules.mergeMembership(document, quorum.getMembership());
+    SiteMetadata result =
+        PromiseRules.mergeMembership(document, quorum.getMembership()).beginFork();
     return result
+        .withMembership(quorum.recordVoters(result.membership(), candidacy.record().forced()))
         .withEpochs(
             result
                 .epochs()
                 .withCandidacy(candidacy.markForking())
                 .withUnansweredSites(quorum.listUnansweredSites()))
-        .withWaitCause(null)
-        .beginFork();
+        .withWaitCause(null);
   }
 
   private static List<SiteReport> listReports(SortedMap<String, PromiseReply> replies) {

@@ -118,6 +118,27 @@ public final class PromotionQuorum {
         .toList();
   }
 
+  /**
+   * Returns {@code forkMembership} with an incarnation for each member that it takes for new, but
+   * that may have served reads. If the epoch is {@code forced}, only a missing site may know of a
+   * member's admission. If no site has kept any membership, those that answer count as new.
+   */
+  SiteMembership recordVoters(SiteMembership forkMembership, boolean forced) {
+    SiteMembership result = forkMembership;
+    for (SiteMember site : forkMembership.sites()) {
+      if (site.incarnation() != SiteMember.NO_INCARNATION || site.name().equals(candidate)) {
+        continue;
+      }
+      SiteAnswer answer = answers.get(site.name());
+      if (answer != null && answer.report().isVoter()) {
+        result = result.putSite(site.withIncarnation(answer.report().incarnation()));
+      } else if (forced && (answer == null || membership.revision().epoch() != Epochs.NONE)) {
+        result = result.putSite(site.withIncarnation(SiteMember.UNKNOWN_INCARNATION));
+      }
+    }
+    return result;
+  }
+
   /** Returns the epochs that the answers know and that none has withdrawn, in ascending order. */
   public List<EpochRecord> listActiveEpochs() {
     EpochState merged = own.report().epochs();

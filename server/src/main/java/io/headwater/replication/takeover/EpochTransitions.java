@@ -45,9 +45,7 @@ public final class EpochTransitions {
     closeUnforkedPeriods(context, directive);
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       fenceSource(context, directive);
-    } else if (state.learner
-        || listLaterEpochs(state, directive).anyMatch(KnownEpoch::forced)
-        || leavesForcedEpoch(state, directive)) {
+    } else if (state.learner || hasForcedEpochSinceLastMark(state, directive)) {
       // A fork that has not waited for this site may precede its time, or continue a rival's
       // branch.
       state.sink.completeThroughMillis = 0;
@@ -139,9 +137,7 @@ public final class EpochTransitions {
     becomeSource(context);
     var progress = new InheritedProgress(state, request, answers, choice);
     for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
-      SinkRecord record = progress.createRecord(site.name());
-      record.resetId = site.resetId();
-      state.source.sinks.put(site.name(), record);
+      state.source.sinks.put(site.name(), progress.createRecord(site.name()));
     }
   }
 
@@ -227,7 +223,6 @@ public final class EpochTransitions {
 
     state.sink.completeThroughMillis =
         listLaterEpochs(state, directive)
-            .filter(known -> !known.sourceSite().equals(state.sourceSite))
             .mapToLong(known -> getEarliestForkMillis(state, known))
             .reduce(time.wallMillis(), Math::min);
     state.sink.sourceTime = time;
@@ -261,7 +256,8 @@ public final class EpochTransitions {
 
   /**
    * Returns 0 if the time is unknown. A site forks only after its last acknowledgement, unless it
-   * has been emptied since. It is then a learner, or no member knows its epoch.
+   * has been emptied since. It is then a learner, or no member knows its epoch. A later epoch of
+   * this site has no record: the site may be on older disks, and other epochs may lie in between.
    */
   private static long getEarliestForkMillis(ReplicationState state, KnownEpoch known) {
     SinkRecord record = state.source.sinks.get(known.sourceSite());
@@ -320,9 +316,14 @@ public final class EpochTransitions {
                 new KnownEpoch(directive.epoch(), directive.sourceSite(), 0, /* forced= */ true)));
   }
 
-  /** The successor of a forced epoch may continue a rival's branch, even with the same source. */
-  private static boolean leavesForcedEpoch(ReplicationState state, SiteDirective directive) {
-    return directive.knownEpochs().stream()
-        .anyMatch(known -> known.epoch() == state.epoch && known.forced());
+  /**
+   * A forced epoch below the promise counts too: the site may have heard of it only after that
+   * promise. The successor of a forced epoch may continue a rival's branch, even with the same
+   * source.
+   */
+  private static boolean hasForcedEpochSinceLastMark(
+      ReplicationState state, SiteDirective directive) {
+    return Stream.concat(directive.knownEpochs().stream(), listLaterEpochs(state, directive))
+        .anyMatch(known -> known.forced() && known.epoch() >= state.sink.sourceTime.epoch());
   }
 }

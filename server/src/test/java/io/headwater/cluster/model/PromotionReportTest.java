@@ -16,7 +16,7 @@ class PromotionReportTest {
   void lossWindowSpansAWindowThatOnlySomePartitionsInherit(boolean closed) {
     var inherited =
         new ReplicationStatus.LossWindow(
-            1, "a", 100, 300, /* closed= */ true, /* inherited= */ true);
+            1, "a", 100, 500, /* closed= */ true, /* inherited= */ true);
     var current =
         new ReplicationStatus.LossWindow(1, "a", 200, 300, closed, /* inherited= */ false);
     var promotions =
@@ -26,6 +26,7 @@ class PromotionReportTest {
 
     assertThat(report.windows().getFirst().inherited()).isFalse();
     assertThat(report.lossWindow().start()).isEqualTo(Instant.ofEpochMilli(100));
+    assertThat(report.lossWindow().end()).isEqualTo(Instant.ofEpochMilli(500));
   }
 
   private static ReplicationStatus.Promotion createPromotion(

@@ -208,6 +208,8 @@ final class LearnerAdmissionTest {
     started.runForSeconds(10);
     started.runCommand(
         started.siteB, site -> site.getMembership().removeSink(started.siteA.name, true));
+    started.requireResult(
+        started.deployment.operator.resetSink(started.siteB, started.siteC, /* force= */ true));
     started.waitUntil(() -> started.readKey(started.siteC, writtenKey) == write);
 
     started.wipeSite(started.siteC);
@@ -216,6 +218,64 @@ final class LearnerAdmissionTest {
 
     assertThat(started.getStatus(started.siteC).waiting().cause())
         .contains("until site-b confirms");
+  }
+
+  @Test
+  void emptiedSinkNeedsAResetIfTheForcedSourceHasLostItsMembers() {
+    var twoSites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(2));
+    Backups.Backup backup = twoSites.createBackup(twoSites.siteA);
+    twoSites.replicateWrite(twoSites.siteA, twoSites.getKey(0), twoSites.siteB);
+    twoSites.isolateAllSites();
+    twoSites.wipeSite(twoSites.siteA);
+    twoSites.startRestore(twoSites.siteA, backup, /* asSource= */ false);
+    twoSites.waitUntil(twoSites.deployment.operator::isIdle);
+    twoSites.forcePromotion(twoSites.siteA, 0);
+    twoSites.wipeSite(twoSites.siteB);
+
+    twoSites.deployment.network.healAll();
+    twoSites.runForSeconds(20);
+
+    assertThat(twoSites.getStatus(twoSites.siteB).waiting().requiredCommand())
+        .isEqualTo(Command.SINK_RESET);
+    twoSites.checkConvergence();
+  }
+
+  @Test
+  void emptiedSinkNeedsAResetIfTheForcedSourceHasMissedItsAdmission() {
+    var started = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12));
+    KeyHistory writtenKey = started.getKey(0);
+    started.isolateSite(started.siteC);
+    started.deployment.startNodes();
+    started.replicateWrite(started.siteA, writtenKey, started.siteB);
+    // The admission needs the confirmation of site-b, which is cut off before it hears of it.
+    started.deployment.setLatency(started.siteA, started.siteB, 300);
+    started.deployment.setLatency(started.siteC, started.siteB, 300);
+    started.deployment.network.healAll();
+    started.waitUntil(() -> started.getLog(started.siteC).hasData);
+    started.isolateSite(started.siteB);
+    started.replicateWrite(started.siteA, writtenKey, started.siteC);
+    started.wipeSite(started.siteC);
+    started.connectOnly(started.siteB, started.siteC);
+
+    started.forcePromotion(started.siteB, 0);
+    started.deployment.network.healAll();
+    started.runForSeconds(20);
+
+    assertThat(started.getStatus(started.siteC).waiting().requiredCommand())
+        .isEqualTo(Command.SINK_RESET);
+  }
+
+  @Test
+  void resetContinuesAfterItsSourceIsPromotedAgain() {
+    Operator operator = sites.deployment.operator;
+    sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
+    assertThat(operator.awaitResult(operator.resetSink(sites.siteA, sites.siteC))).isPresent();
+    sites.waitUntil(() -> !sites.getStatus(sites.siteC).voter());
+
+    sites.forcePromotion(sites.siteA, sites.getStatus(sites.siteA).epoch());
+    sites.deliverAllMessages();
+
+    sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
   }
 
   @Test

@@ -197,6 +197,47 @@ final class UnknownProgressTest {
     assertThat(sites.getStatus(sites.siteA).upstream().completeThrough()).isBefore(writeTime);
   }
 
+  @Test
+  void lagIsUnknownIfTheNextEpochContinuesAForcedOneBelowThePromise() {
+    var sites = ScriptedSites.startSites(1);
+    sites.splitSites(sites.siteC);
+    sites.forcePromotion(sites.siteC, 0);
+    Instant writeTime = sites.getWallTime(sites.siteB);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+    sites.runForSeconds(2);
+    // The majority's candidate lacks a write and cannot copy it, so its epoch is never forked.
+    sites.deployment.packets.filter = (_, _, _, _) -> true;
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    var _ = sites.deployment.operator.forcePromotion(sites.siteB, 0);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(5);
+
+    sites.promoteSite(sites.siteC, 0);
+
+    assertThat(sites.getStatus(sites.siteB).upstream().completeThrough()).isBefore(writeTime);
+  }
+
+  @Test
+  void sourceOnOlderDisksIsNotCompleteOnceItHearsOfItsOwnLaterEpoch() {
+    var sites = ScriptedSites.startSites(1);
+    sites.runForSeconds(2);
+    SiteDisks olderDisks = SiteDisks.copyDisks(sites.siteA);
+    sites.switchSource(sites.siteA, sites.siteB);
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.replicateWrite(sites.siteB, sites.getKey(0), sites.siteA, sites.siteC);
+    sites.switchSource(sites.siteB, sites.siteA);
+    sites.waitUntilStreaming();
+    olderDisks.rollBack(sites.deployment);
+    sites.deployment.startNodes();
+    sites.waitUntilEpochEntered(sites.siteA, 3);
+    sites.dropMessages(sites.siteA, SourceMessage.class);
+
+    sites.forcePromotion(sites.siteC, 0);
+
+    assertThat(sites.getStatus(sites.siteA).upstream().completeThrough()).isBefore(writeTime);
+  }
+
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
     for (int index = 0; index < keyCount; index++) {
       sites.writeKey(source, sites.getKey(index));
