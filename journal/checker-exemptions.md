@@ -35,7 +35,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | # | Checker | Exempt | Proof |
 |--:|---|---|---|
 | 1 | `NoRefusalWithoutForce` | Runs with either event | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
-| 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden` | *Model.* The only site with the write need not answer. |
+| 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden`; a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
 | 3 | | After a restore, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |

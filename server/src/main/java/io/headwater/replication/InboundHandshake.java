@@ -65,6 +65,9 @@ final class InboundHandshake {
    */
   void evaluateOpen(SourceMessage.Open received) {
     open = received;
+    if (received.joining()) {
+      context.getPositions().beginJoining();
+    }
     batches.requireEntry();
     batches.runAfterCommit(
         () -> {
@@ -137,7 +140,16 @@ final class InboundHandshake {
             : state.coverage.hasGap() ? partition.role() : PartitionRole.SINK;
     context.getEntryBuilder().setState(partition.withRole(nextRole, start.position()));
     started = true;
+    finishJoining();
     batches.requireEntry();
+  }
+
+  /** A diverged group may hold changes that it has not shown, and that its repair takes back. */
+  void finishJoining() {
+    if (state.sink.joining && open != null && !open.joining() && !state.hasDivergence()) {
+      state.sink.joining = false;
+      batches.requireEntry();
+    }
   }
 
   /**

@@ -44,6 +44,7 @@ final class OutboundSession {
   private final SinkTracker sink;
   private final SendWindow window;
   private final long resetId;
+ private final boolean joining;
   private final long connectionNumber;
   private final long openNanos;
   private final StreamLiveness liveness;
@@ -63,6 +64,7 @@ final class OutboundSession {
     this.context = context;
     this.sink = sink;
     this.resetId = resetId;
+ this.joining = sink.isJoining();
     this.window =
         new SendWindow(
             context,
@@ -72,7 +74,7 @@ final class OutboundSession {
     this.openNanos = context.getNanoTime();
     this.liveness = new StreamLiveness(context, window.getLink());
 
-    window.sendMessage(new SourceMessage.Open(context.state().history, resetId));
+    window.sendMessage(new SourceMessage.Open(context.state().history, resetId, joining));
   }
 
   long getSessionId() {
@@ -101,6 +103,10 @@ final class OutboundSession {
 
   boolean isLinkReplaced() {
     return window.getLink().getConnectionNumber() != connectionNumber;
+  }
+
+  boolean isJoining() {
+    return joining;
   }
 
   long getResetId() {

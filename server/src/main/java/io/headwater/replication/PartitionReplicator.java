@@ -95,7 +95,7 @@ final class PartitionReplicator implements LeaderListener {
 
   @Override
   public @Nullable Failure getWriteFailure() {
-    if (!state.hasData() || context.getReplica().isWithheld()) {
+    if (!state.mayServe() || context.getReplica().isWithheld()) {
       return Failure.LOADING;
     }
     Failure roleFailure =

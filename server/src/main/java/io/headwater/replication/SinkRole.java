@@ -229,7 +229,7 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     } else if (hasGap) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = durable.learner ? "the first fullsync is running" : "fullsync is repairing a gap";
-    } else if (durable.learner) {
+    } else if (durable.learner || durable.sink.joining) {
       state = ReplicationStatus.State.FULLSYNC;
       cause = LoadingCause.AWAITING_ADMISSION.getDescription();
     }

@@ -154,7 +154,7 @@ final class SinkTracker {
     long pendingResetId = getPendingResetId();
     OutboundSession session = findSession();
     if (session != null
-        && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId())) {
+        && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId() || session.isJoining() != isJoining())) {
       closeSession();
       nextOpenNanos = context.getNanoTime();
       openTimeout = FIRST_OPEN_TIMEOUT;
@@ -472,6 +472,11 @@ final class SinkTracker {
   private long getPendingResetId() {
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     return site != null && site.resetId() > record.resetId ? site.resetId() : 0;
+  }
+
+  boolean isJoining() {
+    SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
+    return site == null || site.joining();
   }
 
   private boolean isPaused() {

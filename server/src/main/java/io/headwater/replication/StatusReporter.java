@@ -86,7 +86,7 @@ final class StatusReporter {
         durable.sourceSite,
         applied.position(),
         leadershipConfirmed,
-        durable.hasData() && !context.getReplica().isWithheld(),
+        durable.mayServe() && !context.getReplica().isWithheld(),
         LoadingCause.findCause(context, durable),
         writeAdmission.getWriteFailure() == null || writeInProgress,
         context.getStore().getKeyCount() - applied.getUnpublishedKeyCount(),

@@ -121,8 +121,7 @@ final class MetadataMigration {
           new SiteMember(
               site.name(),
               site.removed() ? SiteMember.State.REMOVED : SiteMember.State.MEMBER,
-              new Version(Epochs.NONE, site.version()),
-              incarnation,
+              new Version(Epochs.NONE, site.version()), /* confirmed= */ false, incarnation,
               Epochs.NONE));
     }
     // The sites' lists may differ, and the source's must win.

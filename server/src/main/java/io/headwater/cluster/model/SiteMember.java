@@ -8,13 +8,15 @@ import java.util.Objects;
  * A site in the membership of the deployment.
  *
  * @param changeRevision the revision that has set {@code state}
+ * @param confirmed whether a majority of the other members has stored its addition, or an operator
+ *     has forced it. That can precede the commit, which may need this site's own vote.
  * @param incarnation the {@link SiteMetadata#siteId} with which the site was last a voter
  * @param reconciledEpoch the last epoch, since the last change of the members, in which the site
  *     was an exact copy without a quarantined key. All that it has served until then is in the
  *     history of that epoch.
  */
 public record SiteMember(
-    String name, State state, Version changeRevision, long incarnation, long reconciledEpoch) {
+    String name, State state, Version changeRevision, boolean confirmed, long incarnation, long reconciledEpoch) {
   /** The incarnation of a site that has never been a voter, and so has served nothing. */
   public static final long NO_INCARNATION = 0;
 
@@ -35,7 +37,7 @@ public record SiteMember(
   }
 
   public static SiteMember createNew(String name, State state) {
-    return new SiteMember(name, state, Version.ZERO, NO_INCARNATION, Epochs.NONE);
+    return new SiteMember(name, state, Version.ZERO, /* confirmed= */ false, NO_INCARNATION, Epochs.NONE);
   }
 
   /** Returns whether the site, which now has {@code currentIncarnation}, has lost its disks. */
@@ -46,14 +48,17 @@ public record SiteMember(
   }
 
   public SiteMember withState(State value, Version revision) {
-    return new SiteMember(name, value, revision, incarnation, reconciledEpoch);
+    return new SiteMember(name, value, revision, /* confirmed= */ false, incarnation, reconciledEpoch); }
+
+  public SiteMember markConfirmed() {
+    return new SiteMember(name, state, changeRevision, /* confirmed= */ true, incarnation, reconciledEpoch);
   }
 
   public SiteMember withIncarnation(long value) {
-    return new SiteMember(name, state, changeRevision, value, reconciledEpoch);
+    return new SiteMember(name, state, changeRevision, confirmed, value, reconciledEpoch);
   }
 
   public SiteMember withReconciledEpoch(long value) {
-    return new SiteMember(name, state, changeRevision, incarnation, value);
+    return new SiteMember(name, state, changeRevision, confirmed, incarnation, value);
   }
 }

@@ -71,6 +71,12 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
             || 2 * previous.stream().filter(names::contains).count() > previous.size());
   }
 
+  /** Returns whether {@code name} is a member that may serve the source's writes. */
+  public boolean isConfirmedMember(String name) {
+    SiteMember site = findSite(name);
+    return site != null && (site.confirmed() || isCommittedMember(name));
+  }
+
   /** Returns whether {@code name} is a member that every promotion without force will know. */
   public boolean isCommittedMember(String name) {
     SiteMember site = findSite(name);

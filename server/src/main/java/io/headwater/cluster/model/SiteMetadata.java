@@ -139,8 +139,7 @@ public record SiteMetadata(
                         site.name(),
                         site.paused(),
                         site.getResetId(epoch()),
-                        membership.isCommittedMember(site.name())))
-            .toList(),
+                        membership.isCommittedMember(site.name()), /* joining= */ !membership.isConfirmedMember(site.name()))) .toList(),
         epochs.listActiveEpochs().stream().map(EpochRecord::toKnownEpoch).toList());
   }
 

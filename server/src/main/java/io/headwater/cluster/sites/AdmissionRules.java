@@ -53,6 +53,7 @@ record AdmissionRules(
     if (!isAdditionStored()) {
       return document;
     }
+    membership = new AdditionRules(document, reports.values()).confirmAdditions(membership);
     // The operator has accepted what this learner has served, and nothing else.
     for (String other : listOtherEmptiedSites()) {
       membership = membership.updateSite(other, site -> site.withReconciledEpoch(Epochs.NONE));
@@ -160,29 +161,8 @@ record AdmissionRules(
         : null;
   }
 
-  /**
-   * Returns whether every promotion will know that the learner is a member. Otherwise one that
-   * needs no force could lack what it has served.
-   */
   private boolean isAdditionStored() {
-    SiteMembership membership = document.membership();
-    SiteMember member = membership.findSite(learner.site());
-    if (member == null || member.state() != SiteMember.State.MEMBER) {
-      return false;
-    }
-    long storedCount =
-        listOtherMembers().stream()
-            .map(reports::get)
-            .filter(
-                report ->
-                    report != null
-                        && report.isVoter()
-                        && report.getPromise() == document.epoch()
-                        && !member.changeRevision().isAfter(report.membership().revision()))
-            .count();
-    return membership.isCommittedMember(learner.site())
-        || getSettings().isForcedAddition()
-        || 2 * (storedCount + 1) > listOtherMembers().size() + 1;
+    return new AdditionRules(document, reports.values()).isConfirmed(document.membership(), learner.site());
   }
 
   private List<String> listOtherEmptiedSites() {

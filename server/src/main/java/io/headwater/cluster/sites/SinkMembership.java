@@ -1,4 +1,5 @@
 package io.headwater.cluster.sites;
+import io.headwater.cluster.model.SiteMember;
 
 import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
@@ -67,7 +68,7 @@ public final class SinkMembership {
             document ->
                 force || document.membership().isMember(name)
                     ? CompletableFuture.completedFuture(document)
-                    : requireNoRefusal(document, name))
+                    : requireNoRefusal(name))
         .thenApply(SiteMetadata::listRemoteSites);
   }
 
@@ -115,7 +116,7 @@ public final class SinkMembership {
         known == null || entry.version() > known.version() ? document.putSite(entry) : document;
     SiteMembership membership = result.membership();
     if (document.epoch() == Epochs.NONE) {
-      return result.withMembership(membership.changeState(name, State.MEMBER));
+      return result.withMembership(membership.changeState(name, State.MEMBER).updateSite(name, SiteMember::markConfirmed));
     }
     if (!membership.isMember(name)) {
       // No promotion has asked a removed site what it has served.
@@ -140,15 +141,16 @@ public final class SinkMembership {
                     : sink);
   }
 
-  private CompletableFuture<SiteMetadata> requireNoRefusal(SiteMetadata document, String name) {
+  /** The document is read last, because the site may have promised a raise of this source. */
+  private CompletableFuture<SiteMetadata> requireNoRefusal(String name) {
     return context
         .control()
         .pollUntil(
             () -> queries.requestReport(name),
             Optional::isPresent,
             context.control().computeDeadline(REFUSAL_TIMEOUT))
-        .thenApply(
-            report -> {
+        .thenCompose(report -> context.metadata().readDocument().thenApply(
+            document -> {
               WaitCause refusal =
                   report.map(present -> SourceRules.findWaitCause(document, present)).orElse(null);
               if (refusal != null
@@ -156,7 +158,7 @@ public final class SinkMembership {
                 throw new OperationException(REFUSED, refusal.cause());
               }
               return document;
-            });
+            }));
   }
 
   private SiteMetadata removeSite(SiteMetadata document, String name, boolean force) {

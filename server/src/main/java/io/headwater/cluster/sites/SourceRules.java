@@ -50,7 +50,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
         result = applyReport(result, report);
       }
     }
-    return result;
+    return result.withMembership(new AdditionRules(document, reports).confirmAdditions(result.membership()));
   }
 
   /**
@@ -242,6 +242,14 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
           "%s has removed %s from its members. `sink add %1$s --force` makes it follow this source; it then lists the writes that only it holds as lost writes"
               .formatted(report.site(), document.sourceSite()),
           WaitCause.Command.SINK_ADD_FORCE);
+    }
+    if (report.isVoter()
+        && report.partitions().exactEpoch() == document.epoch()
+        && !document.membership().isConfirmedMember(report.site())) {
+      return new WaitCause(
+          "%s serves no reads until a majority of the other members has stored its addition. If one of them is lost, run `sink remove` for it"
+              .formatted(report.site()),
+          null);
     }
     return reported.promise() == document.epoch() ? report.voterState().waitCause() : null;
   }

@@ -64,7 +64,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
     if (state.coverage.hasGap() || partition.getUnpublishedGroups() != SlotGroups.NONE) {
       return "its data is incomplete until a fullsync or a promotion has finished; wait, or back up another site";
     }
-    if (!state.hasData() || partition.role() == PartitionRole.REJOINING) {
+    if (!state.mayServe() || partition.role() == PartitionRole.REJOINING) {
       return "it serves no clients, and may lack data that they have seen; wait, or back up another site";
     }
     return partition.position().epoch() == state.history.getLastEpoch()

@@ -18,17 +18,18 @@ public sealed interface SourceMessage extends Message {
    *
    * @param resetId if not 0 and new to the sink, lets the source overwrite a sink with another
    *     history
+   * @param joining whether the sink must serve none of this session's changes
    */
-  record Open(History history, long resetId) implements SourceMessage {
+  record Open(History history, long resetId, boolean joining) implements SourceMessage {
     static Open readFrom(ByteReader reader) {
       reader.readFormatVersion("replication session", FORMAT_VERSION);
-      return new Open(History.readFrom(reader), reader.readLong());
+      return new Open(History.readFrom(reader), reader.readLong(), reader.readBoolean());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       history.writeTo(writer.writeEnum(Type.OPEN).writeByte(FORMAT_VERSION));
-      writer.writeLong(resetId);
+      writer.writeLong(resetId).writeBoolean(joining);
     }
   }
 

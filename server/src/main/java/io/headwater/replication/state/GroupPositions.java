@@ -47,8 +47,7 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
     if (state.learner) {
       return HistoryPosition.ZERO;
     }
-    return partition.role() == PartitionRole.SINK
-        ? getPosition(slotGroup)
+    return isShowingPositions() ? getPosition(slotGroup)
         : state.groups.getValue(slotGroup).shownPosition();
   }
 
@@ -158,13 +157,33 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
               boolean shownPositionLost =
                   divergence != null
                       && divergence.shownPositionLost()
-                      && partition.role() != PartitionRole.SINK;
+                      && !isShowingPositions();
               return GroupState.createExact(
                   shownPositionLost
                       ? Objects.requireNonNull(divergence).commonPosition()
                       : group.shownPosition(),
                   horizon);
             });
+  }
+
+  /** Stores what the groups have shown, and hides their later states. The caller commits that. */
+  public void beginJoining() {
+    state.groups =
+        SlotGroupMap.computeValues(
+            slotGroup -> {
+              GroupState group = state.groups.getValue(slotGroup);
+              return new GroupState(
+                  group.position(),
+                  group.divergence(),
+                  group.inexact(),
+                  getShownPosition(slotGroup),
+                  group.tombstoneHorizon());
+            });
+    state.sink.joining = true;
+  }
+
+  private boolean isShowingPositions() {
+    return partition.role() == PartitionRole.SINK && !state.sink.joining;
   }
 
   private GroupState.@Nullable Divergence findDivergence(

@@ -21,6 +21,8 @@ public enum LoadingCause {
   RESTORED(
       "a backup is loaded; run `sink resume` at the source, or, if this site is to be the source, repeat an interrupted `restore --as source` or run `promote --force`"),
   AWAITING_ADMISSION("the data is complete, and the site waits for its admission"),
+  JOINING(
+      "this site was added to its source, and waits until it is an exact copy and a majority of the other members has stored that"),
   AWAITING_FORK(
       "this site is the candidate of a promotion that has not finished; repeat `promote` if it was interrupted");
 
@@ -45,9 +47,10 @@ public enum LoadingCause {
       return FORMER_DISKS;
     }
     if (durable.hasData()) {
-      return applied.role() != PartitionRole.REJOINING
-          ? null
-          : localEpoch ? AWAITING_FORK : REJOINING;
+      if (applied.role() != PartitionRole.REJOINING && !durable.sink.joining) {
+        return null;
+      }
+      return localEpoch ? AWAITING_FORK : durable.sink.joining ? JOINING : REJOINING;
     }
     if (durable.source.isBehindSink()) {
       return BEHIND_SINK;

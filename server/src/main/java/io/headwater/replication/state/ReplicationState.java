@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable replication state of one partition. Its leader changes the fields and then commits
- * the encoding, which is one version byte, the result of {@link #hasData} and the fields in order.
+ * the encoding, which is one version byte, the result of {@link #mayServe} and the fields in order.
  */
 public final class ReplicationState {
   public static final int FORMAT_VERSION = 4;
@@ -95,7 +95,7 @@ public final class ReplicationState {
   }
 
   public byte[] encodeState() {
-    ByteWriter writer = new ByteWriter(512).writeByte(FORMAT_VERSION).writeBoolean(hasData());
+    ByteWriter writer = new ByteWriter(512).writeByte(FORMAT_VERSION).writeBoolean(mayServe());
     history.writeTo(writer.writeLong(epoch).writeString(sourceSite).writeBoolean(learner));
     coverage.writeTo(writer);
     groups.writeTo(writer, GroupState::writeTo);
@@ -115,6 +115,11 @@ public final class ReplicationState {
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */
   public boolean hasData() {
     return !learner && !source.isBehindSink();
+  }
+
+  /** Returns whether this state permits the partition to answer clients. */
+  public boolean mayServe() {
+    return hasData() && !sink.joining;
   }
 
   /** Returns false until the first repair or restore of {@code slotGroup}, and after a reset. */

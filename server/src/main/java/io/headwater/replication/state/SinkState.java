@@ -24,6 +24,12 @@ public final class SinkState {
 
   public long resetId;
 
+  /**
+   * Whether the partition may hold changes that it has received outside the membership. It then
+   * serves no client, but keeps its vote and what it has shown.
+   */
+  public boolean joining;
+
   /** The slot groups that a candidate has copied and verified, and publishes with its fork. */
   public final NavigableMap<Integer, HistoryPosition> heldGroups = new TreeMap<>();
 
@@ -33,6 +39,7 @@ public final class SinkState {
     sourceClockLeadMillis = reader.readVarint();
     runId = reader.readLong();
     resetId = reader.readVarint();
+ joining = reader.readBoolean();
     reader
         .readList(input -> Map.entry(input.readVarintAsInt(), HistoryPosition.readFrom(input)))
         .forEach(group -> heldGroups.put(group.getKey(), group.getValue()));
@@ -40,7 +47,7 @@ public final class SinkState {
 
   void writeTo(ByteWriter writer) {
     sourceTime.writeTo(writer.writeVarint(completeThroughMillis));
-    writer.writeVarint(sourceClockLeadMillis).writeLong(runId).writeVarint(resetId);
+    writer.writeVarint(sourceClockLeadMillis).writeLong(runId).writeVarint(resetId).writeBoolean(joining);
     writer.writeList(
         heldGroups.entrySet(),
         (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));

@@ -35,8 +35,9 @@ public record SiteDirective(
    * @param resetId 0, or a new value to permit one overwrite of that site's data, whatever its
    *     history
    * @param member false until a majority has stored its addition; a promotion may overlook it
+   * @param joining whether it must serve no reads, because it is no confirmed member
    */
-  public record RemoteSite(String name, boolean paused, long resetId, boolean member) {}
+  public record RemoteSite(String name, boolean paused, long resetId, boolean member, boolean joining) {}
 
   /**
    * An epoch and its candidate or source.

@@ -63,7 +63,7 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
     Version position = context.getPendingState().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
-    boolean learner = state.learner;
+    boolean learner = state.learner || state.sink.joining;
     var lostWrites =
         new SinkMessage.LostWriteReport(
             state.incidents.export != null,

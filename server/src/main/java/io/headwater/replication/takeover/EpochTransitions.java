@@ -181,6 +181,7 @@ public final class EpochTransitions {
     ReplicationState state = context.state();
     History.Branch branch = state.history.branches().getLast();
     state.learner = false;
+ state.sink.joining = false;
     state.coverage.closeGap(LeafRange.ALL);
     state.source.activeMillis = context.getClock().getWallTimeMillis();
     state.takeover.ownEpochs.clear();

@@ -29,8 +29,10 @@ final class CommitHistory {
   /** A test clears this before it changes a site's disks without telling the checkers. */
   boolean recording = true;
 
-  /** Whether the run had a forced command, a removal, or a rollback of a whole site's disks. */
+  /** Whether the run had a forced command, or a rollback of a whole site's disks. */
   boolean quorumOverridden;
+
+  boolean sinkRemoved;
 
   /** Whether an operator has started {@code restore --as source}. */
   boolean sourceRestored;
@@ -65,7 +67,7 @@ final class CommitHistory {
 
   /** Returns whether a sink may have served a write that the current history lacks. */
   boolean mayDiverge() {
-    return quorumOverridden || sourceRestored;
+    return quorumOverridden || sinkRemoved || sourceRestored;
   }
 
   /** Returns the site that started the highest epoch and has kept its disks since, or null. */
@@ -176,7 +178,7 @@ final class CommitHistory {
                 other -> !other.site.equals(site) && (other.dataLossNanos >= 0 || !other.hasData));
     if (site.dataLossNanos >= 0
         && !epoch.source.hasData
-        && (quorumOverridden || (sourceRestored && otherSiteEmptied))) {
+        && (quorumOverridden || sinkRemoved || (sourceRestored && otherSiteEmptied))) {
       partition.keys.forEach(key -> forgetShownWrites(site, key));
     }
   }

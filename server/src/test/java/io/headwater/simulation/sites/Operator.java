@@ -285,6 +285,8 @@ final class Operator {
   CompletableFuture<?> addSink(Site source, Site sink, boolean force) {
     deployment.log.traceEvent(() -> source + " adds " + sink + ", force=" + force);
     sink.configured = true;
+    int removalCount = sink.removalCount;
+    boolean removalRunning = sink.endedRemovalCount < removalCount;
     sink.membershipChanged = true;
     deployment.history.quorumOverridden |= force;
     List<Address> addresses =
@@ -295,7 +297,13 @@ final class Operator {
             Action.ADD_SINK,
             sink.name,
             operations -> operations.getMembership().addSink(sink.name, addresses, force)),
-        _ -> deployment.log.countEvent("sinks added"));
+        _ -> {
+          deployment.log.countEvent("sinks added");
+          if (sink.addingSource == null && sink.removalCount == removalCount && !removalRunning) {
+            sink.addingSource = source;
+            sink.additionNanos = deployment.simulator.getNanoTime();
+          }
+        });
   }
 
   void removeSink(Site source, Site sink) {
@@ -306,13 +314,16 @@ final class Operator {
     deployment.log.traceEvent(() -> source + " removes " + sink + ", force=" + force);
     sink.membershipChanged = true;
     sink.removalRequested = true;
-    deployment.history.quorumOverridden = true;
+    sink.addingSource = null;
+ sink.removalCount++;
+    deployment.history.sinkRemoved = true;
+    deployment.history.quorumOverridden |= force;
     return checkResult(
         submitAction(
             source.pickActiveNode(deployment.random),
             Action.REMOVE_SINK,
             sink.name,
-            operations -> operations.getMembership().removeSink(sink.name, force)),
+            operations -> operations.getMembership().removeSink(sink.name, force)).whenComplete((_, _) -> sink.endedRemovalCount++),
         _ -> deployment.log.countEvent("sinks removed"));
   }
 

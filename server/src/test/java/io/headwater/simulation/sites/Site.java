@@ -54,6 +54,16 @@ final class Site {
   /** Whether an operator has run {@code sink remove} for this site. */
   boolean removalRequested;
 
+  /** The source at which {@code sink add} has followed the last removal, or null, and its time. */
+  Site addingSource;
+
+  long additionNanos;
+
+  /** The {@code sink remove} commands for this site that have started, and that have ended. */
+  int removalCount;
+
+  int endedRemovalCount;
+
   /** Whether it has since served the data of a source that was removed too. */
   boolean servedSeparateSource;
 

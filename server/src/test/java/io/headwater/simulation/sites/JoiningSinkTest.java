@@ -1,0 +1,125 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.replication.state.ReplicationStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Site C is added while site B, which may be promoted alone, cannot learn of that. */
+final class JoiningSinkTest {
+  private enum SinkData {
+    CURRENT,
+    OF_EARLIER_EPOCH,
+    EMPTY,
+    SEEDED,
+    RESET
+  }
+
+  private final ScriptedSites sites = ScriptedSites.startSites(1);
+  private final KeyHistory key = sites.getKey(0);
+  private final int firstWrite = sites.replicateWrite(sites.siteA, key, sites.siteB, sites.siteC);
+
+  @ParameterizedTest
+  @EnumSource
+  void showsNothingThatAnUnforcedPromotionOmits(SinkData data) {
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    switch (data) {
+      case CURRENT, RESET -> {}
+      case OF_EARLIER_EPOCH -> {
+        sites.switchSource(sites.siteA, sites.siteB);
+        sites.waitUntilFollowing(sites.siteA, sites.siteB);
+        sites.switchSource(sites.siteB, sites.siteA);
+      }
+      case EMPTY -> sites.wipeSite(sites.siteC);
+      case SEEDED -> {
+        sites.wipeSite(sites.siteC);
+        sites.startRestore(sites.siteC, backup, /* asSource= */ false);
+      }
+    }
+    sites.runForSeconds(8);
+    addSinkDuringCut(/* force= */ false);
+    if (data == SinkData.RESET) {
+      sites.requireResult(sites.deployment.operator.resetSink(sites.siteA, sites.siteC));
+      sites.deployment.history.quorumOverridden = false;
+    }
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(8);
+    boolean served = sites.tryRead(sites.siteC, key);
+
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+
+    assertThat(served).as("served").isFalse();
+    assertThat(sites.readKey(sites.siteB, key)).isEqualTo(firstWrite);
+    sites.checkConvergenceWithoutApply();
+  }
+
+  @Test
+  void servesOnceTheOtherSinkHasStoredTheAddition() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    addSinkDuringCut(/* force= */ false);
+    int write = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(3);
+    var waiting = sites.getSinkStatus(sites.siteA, sites.siteC);
+    assertThat(waiting.progress().state()).isEqualTo(ReplicationStatus.State.FULLSYNC);
+    assertThat(waiting.waiting().cause()).contains("has stored its addition");
+
+    sites.deployment.network.healAll();
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(write);
+    sites.checkConvergence();
+    assertThat(sites.getSinkStatus(sites.siteA, sites.siteC).waiting()).isNull();
+  }
+
+  @Test
+  void quarantinesNoValueThatItHasReceivedWithoutServing() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    addSinkDuringCut(/* force= */ false);
+    int write = sites.writeKey(sites.siteA, key);
+    sites.waitUntil(() -> Values.getWriteId(key.getRecord(sites.siteC)) == write);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    sites.addSink(sites.siteB, sites.siteC, /* force= */ false);
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
+    assertThat(sites.getStatus(sites.siteC).unresolvedWrites().quarantinedKeyCount()).isZero();
+    sites.checkConvergence();
+  }
+
+  @Test
+  void servesAfterAFailoverThatKnowsOfTheUncommittedAddition() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(3);
+    sites.deployment.forEachHostPair(sites.siteB, sites.siteA, sites.deployment.network::block);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteA);
+    assertThat(sites.promoteSite(sites.siteB, 0).revocable()).isFalse();
+    int write = sites.writeKey(sites.siteB, key);
+
+    sites.waitUntilFollowing(sites.siteC, sites.siteB);
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(write);
+    assertThat(sites.getSinkStatus(sites.siteB, sites.siteC).member()).as("member").isFalse();
+  }
+
+  @Test
+  void forcedAdditionWaitsForNoOtherSink() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    addSinkDuringCut(/* force= */ true);
+    int write = sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(15);
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(write);
+  }
+
+  private void addSinkDuringCut(boolean force) {
+    sites.isolateSite(sites.siteB);
+    sites.addSink(sites.siteA, sites.siteC, force);
+    sites.runForSeconds(8);
+  }
+}
