@@ -77,7 +77,7 @@ final class InboundHandshake {
   }
 
   private SinkMessage.Hello createHello(History sourceHistory) {
-    History merged = reset ? sourceHistory : mergeHistory(sourceHistory);
+    History merged = reset ? mergePeriods(sourceHistory) : mergeHistory(sourceHistory);
     return new SinkMessage.Hello(
         context.createRandomId(),
         reset ? Version.ZERO : context.getAppliedState().position(),
@@ -97,6 +97,13 @@ final class InboundHandshake {
   private History mergeHistory(History sourceHistory) {
     return LossWindows.recordPositions(
         sourceHistory.mergeHistory(state.history), context.getPositions()::getPosition);
+  }
+
+  /** A reset keeps the periods of its deployment: only this site knows when its own have ended. */
+  private History mergePeriods(History sourceHistory) {
+    return state.history.getRootEpoch() == sourceHistory.getRootEpoch()
+        ? sourceHistory.mergePeriods(state.history.periods())
+        : sourceHistory;
   }
 
   /** The next session finds the changes after {@code knownThrough} diverged, and names no run. */
@@ -169,7 +176,7 @@ final class InboundHandshake {
       state.groups = SlotGroupMap.createUniform(GroupState.createForeign(ownPosition));
       LostWriteExporter.beginExport(context);
     }
-    state.history = resettingOpen.history();
+    state.history = mergePeriods(resettingOpen.history());
     state.sink.resetId = resettingOpen.resetId();
     role.setCompleteThrough(Watermark.convertWallTime(0, context.getClock()));
   }

@@ -163,8 +163,12 @@ final class SinkTracker {
       openTimeout = Collections.min(List.of(openTimeout.multipliedBy(2), MAX_OPEN_TIMEOUT));
     }
 
-    if (enabled && findSession() == null && context.getNanoTime() - nextOpenNanos >= 0) {
-      contact = new InSession(new OutboundSession(context, this, pendingResetId));
+    if (site != null
+        && enabled
+        && findSession() == null
+        && context.getNanoTime() - nextOpenNanos >= 0) {
+      // A sink that has begun the reset ignores it, but one that was emptied since needs it again.
+      contact = new InSession(new OutboundSession(context, this, site.resetId()));
     }
     switch (contact) {
       case InSession(OutboundSession current) -> {

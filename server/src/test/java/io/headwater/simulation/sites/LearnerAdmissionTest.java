@@ -7,6 +7,7 @@ import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.model.WaitCause.Command;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -276,6 +277,19 @@ final class LearnerAdmissionTest {
     sites.deliverAllMessages();
 
     sites.waitUntil(() -> sites.getStatus(sites.siteC).voter());
+  }
+
+  @Test
+  void resetContinuesAfterItsSinkIsEmptied() {
+    sites.dropMessages(sites.siteC, SourceMessage.Check.class);
+    sites.requireResult(sites.deployment.operator.resetSink(sites.siteA, sites.siteC));
+    sites.runForSeconds(5);
+    assertThat(sites.getStatus(sites.siteC).voter()).isFalse();
+
+    sites.wipeSite(sites.siteC);
+    sites.deliverAllMessages();
+
+    assertThat(sites.readKey(sites.siteC, key)).isEqualTo(firstWrite);
   }
 
   @Test

@@ -23,6 +23,23 @@ final class LossWindowTest {
   private final ScriptedSites sites = ScriptedSites.startSites(1);
 
   @Test
+  void windowOfAResetSourceEndsOnItsOwnClock() {
+    sites.siteA.nodes.forEach(node -> node.jumpClock(Duration.ofHours(2).toMillis()));
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.requireResult(sites.deployment.operator.resetSink(sites.siteB, sites.siteA));
+    sites.runForSeconds(5);
+    Instant writeTime = sites.getWallTime(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+
+    assertThat(sites.getStatus(sites.siteB).promotion().windows().getFirst().end())
+        .isAfterOrEqualTo(writeTime);
+  }
+
+  @Test
   void windowEndsAfterTheWritesThatAreInFlightAtTheFence() {
     var slow = ScriptedSites.startSites(3);
     Site siteA = slow.siteA;
