@@ -18,3 +18,40 @@
   A budget of 384 MiB needs values that are stored, logged and queued in chunks.
 - **Test.** `WritePipelineTest.largeWriteIsCopiedFewTimes` (39 copies in three simulated nodes before, 30 after); `DeploymentConfigTest.leavesStorageNoMemoryThatTheHeapMayNeed`; the expected failure `known-issues/clients/large_writes_exceed_node_memory.py`
 - **Cost.** In three sites of three nodes, a default node has 768 MiB for storage instead of 917 MiB.
+
+## Where the memory is
+
+The script's node has 384 MiB, and a value has 15.3 MiB. All figures are single runs. With values of 16 KB the node reaches 177 MiB, which leaves room for 13 copies.
+With the large values it reaches 935 MiB with eight writers, and 991 MiB with one. Heap copies are from allocation events; native ones follow from the code and from the mappings in `smaps`.
+
+| Stage | Copies | Memory |
+|---|--:|---|
+| Request argument; record | 1; 1 | Heap |
+| Encoded changes; log entry | 1; 1 | Heap. Raft and the write buffer share these arrays and the record. |
+| Buffer of the log's writer | 1.25 | Heap |
+| Queue row; the same with its checksum | 1; 1 | Heap |
+| Encoded batch: the record and the queue row | 2 | Heap |
+| `WriteBatch`, while RocksJava constructs it; afterwards, as the redo log | 6; 2 | Native |
+| Memtable | 2 | Native |
+| Flush: a block and its compression buffer | 2 | Native |
+| Compaction: **one block of every input run** | up to 20 | Native |
+
+The heap reached 620 MiB, mostly garbage, and the large native mappings 195 to 240 MiB. The script has no link and no follower, which add more.
+
+A row cannot span blocks, so the last stage does not depend on the write path. `journal/LargeValueSpike.java`, in the commit "Add a spike of RocksDB's memory for large values",
+gives RocksDB alone its best case: one writer, no heap copy, no redo log, a flush after each batch, and one compaction of 16 runs.
+
+| Storage of a value | Peak above the idle process |
+|---|--:|
+| One row | 286 MiB |
+| Two rows, as record and queue row | 318 MiB |
+| The same, ending before the first compaction | 61 MiB |
+| Twice, in rows of 125 KB | 67 MiB |
+| Twice, in RocksDB's blob files | 62 MiB |
+
+**So a value that is one row of a table file needs 177 + 286 = 463 MiB, even if the write path copies nothing.** Removing copies could at best make the script pass while its partitions have
+too few files to compact. A fix needs both of these:
+
+1. Values in pieces, or in blob files. Blob files are fewer lines in the store, but transfers, backups and the choice of compactions then have a second kind of file.
+   Pieces can be the [sub-rows](store-format-3.md#2-sub-rows-and-range-reads) of paged collections, which need no further format.
+2. At most nine heap copies at a time, garbage included, for all concurrent writes and peers. One write now allocates that many on one node, so the request, the log entry and the queue row must be in pieces too.
