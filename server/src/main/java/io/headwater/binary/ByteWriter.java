@@ -59,6 +59,12 @@ public final class ByteWriter {
     return source.length < MIN_REFERENCED_BYTES ? source.length : 0;
   }
 
+  /** Returns the number of bytes that {@link #writeSizedBytes} writes for {@code source}. */
+  public static int getSizedLength(byte[] source) {
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(source.length | 1);
+    return Math.ceilDiv(bitCount, 7) + source.length;
+  }
+
   public ByteWriter writeByte(int value) {
     reserveCapacity(1);
     buffer[length++] = (byte) value;

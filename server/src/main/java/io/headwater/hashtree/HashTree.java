@@ -22,22 +22,26 @@ public final class HashTree {
   private static final int RECORD_BYTES = 3;
   private static final int MAX_EPOCH = 4;
   private static final int MAX_SEQUENCE = 5;
-  private static final int FIELD_COUNT = 6;
+  private static final int SUB_ROW_COUNT = 6;
+  private static final int FIELD_COUNT = 7;
 
   private final long[] fields = new long[Key.LEAF_COUNT * FIELD_COUNT];
 
-  /** Replaces the contribution of {@code previous} to {@code leaf} with that of {@code next}. */
-  public void changeKey(int leaf, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
+  /**
+   * Replaces the contribution of {@code previous} to the leaf of {@code key} with that of {@code
+   * next}.
+   */
+  public void changeKey(Key key, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
     if (previous != null) {
-      addRecord(leaf, previous, -1);
+      addRecord(key, previous, -1);
     }
     if (next != null) {
-      addRecord(leaf, next, 1);
-      raiseMaxVersion(leaf, next.version());
+      addRecord(key, next, 1);
+      raiseMaxVersion(key.getLeaf(), next.version());
     }
   }
 
-  void raiseMaxVersion(int leaf, Version version) {
+  public void raiseMaxVersion(int leaf, Version version) {
     int offset = leaf * FIELD_COUNT;
     if (version.isAfter(getMaxVersion(offset))) {
       fields[offset + MAX_EPOCH] = version.epoch();
@@ -53,19 +57,21 @@ public final class HashTree {
     long high = 0;
     long low = 0;
     long keyCount = 0;
+    long subRowCount = 0;
     long recordBytes = 0;
     int maxOffset = range.start() * FIELD_COUNT;
     for (int offset = maxOffset; offset < range.end() * FIELD_COUNT; offset += FIELD_COUNT) {
       high += fields[offset + HASH_HIGH];
       low += fields[offset + HASH_LOW];
       keyCount += fields[offset + KEY_COUNT];
+      subRowCount += fields[offset + SUB_ROW_COUNT];
       recordBytes += fields[offset + RECORD_BYTES];
       if (getMaxVersion(offset).isAfter(getMaxVersion(maxOffset))) {
         maxOffset = offset;
       }
     }
     return new TreeSummary(
-        new RecordHash(high, low), keyCount, recordBytes, getMaxVersion(maxOffset));
+        new RecordHash(high, low), keyCount, subRowCount, recordBytes, getMaxVersion(maxOffset));
   }
 
   public void clear() {
@@ -77,7 +83,8 @@ public final class HashTree {
     int offset = leaf * FIELD_COUNT;
     writer.writeVarint(leaf);
     writer.writeLong(fields[offset + HASH_HIGH]).writeLong(fields[offset + HASH_LOW]);
-    writer.writeVarint(fields[offset + KEY_COUNT]).writeVarint(fields[offset + RECORD_BYTES]);
+    writer.writeVarint(fields[offset + KEY_COUNT]).writeVarint(fields[offset + SUB_ROW_COUNT]);
+    writer.writeVarint(fields[offset + RECORD_BYTES]);
     writer.writeLong(fields[offset + MAX_EPOCH]).writeVarint(fields[offset + MAX_SEQUENCE]);
   }
 
@@ -85,7 +92,7 @@ public final class HashTree {
   public void writeLeaves(ByteWriter writer) {
     for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
       int offset = leaf * FIELD_COUNT;
-      if (fields[offset + KEY_COUNT] != 0 || getMaxVersion(offset).isAfter(Version.ZERO)) {
+      if (fields[offset + RECORD_BYTES] != 0 || getMaxVersion(offset).isAfter(Version.ZERO)) {
         writeLeaf(leaf, writer);
       }
     }
@@ -101,6 +108,7 @@ public final class HashTree {
       fields[offset + HASH_HIGH] = reader.readLong();
       fields[offset + HASH_LOW] = reader.readLong();
       fields[offset + KEY_COUNT] = reader.readVarint();
+      fields[offset + SUB_ROW_COUNT] = reader.readVarint();
       fields[offset + RECORD_BYTES] = reader.readVarint();
       fields[offset + MAX_EPOCH] = reader.readLong();
       fields[offset + MAX_SEQUENCE] = reader.readVarint();
@@ -112,12 +120,12 @@ public final class HashTree {
     return new Version(fields[offset + MAX_EPOCH], fields[offset + MAX_SEQUENCE]);
   }
 
-  private void addRecord(int leaf, KeyMetadata metadata, int sign) {
+  private void addRecord(Key key, KeyMetadata metadata, int sign) {
     if (!metadata.isTombstone()) {
-      int offset = leaf * FIELD_COUNT;
+      int offset = key.getLeaf() * FIELD_COUNT;
       fields[offset + HASH_HIGH] += sign * metadata.hash().high();
       fields[offset + HASH_LOW] += sign * metadata.hash().low();
-      fields[offset + KEY_COUNT] += sign;
+      fields[offset + (key.hasSuffix() ? SUB_ROW_COUNT : KEY_COUNT)] += sign;
       fields[offset + RECORD_BYTES] += (long) sign * metadata.recordBytes();
     }
   }

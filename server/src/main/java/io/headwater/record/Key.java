@@ -2,15 +2,27 @@ package io.headwater.record;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * A key and its 64-bit hash. Keys sort by unsigned hash, which is also their order on disk. The
  * hash's top 6 bits are the slot group, so only the other 58 are uniform.
+ *
+ * <p>A key with a suffix addresses a <i>sub-row</i> of the key without it, its owner. It has the
+ * owner's hash, so it directly follows the owner. The <i>encoded key</i> is:
+ *
+ * <pre>
+ * varint key length | key | suffix
+ * </pre>
  */
 public final class Key implements Comparable<Key> {
   public static final int MAX_BYTES = 64 << 10;
+  public static final int MAX_SUFFIX_BYTES = 64;
 
   /** The number of hash tree leaves of a partition. */
   public static final int LEAF_COUNT = 1 << 12;
@@ -23,16 +35,87 @@ public final class Key implements Comparable<Key> {
   private static final int LEAF_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(LEAF_COUNT);
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  private static final byte[] NO_SUFFIX = {};
+
   private final byte[] bytes;
+  private final byte[] suffix;
   private final long hash;
 
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
+    this.suffix = NO_SUFFIX;
     long slotGroup = Slots.computeSlot(bytes) % SLOT_GROUP_COUNT;
     this.hash =
         (slotGroup << (Long.SIZE - SLOT_GROUP_BITS))
             | (HASHER.hashBytesToLong(bytes) >>> SLOT_GROUP_BITS);
+  }
+
+  private Key(byte[] bytes, byte[] suffix, long hash) {
+    this.bytes = bytes;
+    this.suffix = suffix;
+    this.hash = hash;
+  }
+
+  /** Decodes the encoded key in {@code buffer} from {@code start} to {@code end}, exclusive. */
+  public static Key decodeKey(byte[] buffer, int start, int end) {
+    var reader = new ByteReader(buffer, start, end - start);
+    Key owner = new Key(reader.readSizedBytes());
+    return reader.getRemaining() == 0
+        ? owner
+        : owner.withSuffix(reader.readBytes(reader.getRemaining()));
+  }
+
+  /** Reads what {@link #writeTo} wrote. */
+  public static Key readFrom(ByteReader reader) {
+    int start = reader.skipBytes(reader.readVarintAsInt());
+    return decodeKey(reader.getBuffer(), start, reader.getOffset());
+  }
+
+  /** Writes the length of the encoded key as a varint, then the encoded key. */
+  public ByteWriter writeTo(ByteWriter writer) {
+    return writeEncoding(writer.writeVarint(getEncodedLength()));
+  }
+
+  /** Writes the encoded key, which does not delimit itself. */
+  public ByteWriter writeEncoding(ByteWriter writer) {
+    return writer.writeSizedBytes(bytes).writeBytes(suffix);
+  }
+
+  public byte[] encodeKey() {
+    return writeEncoding(new ByteWriter(getEncodedLength())).getBuffer();
+  }
+
+  public int getEncodedLength() {
+    return ByteWriter.getSizedLength(bytes) + suffix.length;
+  }
+
+  /** Returns whether {@link #decodeKey} would return this key for the same arguments. */
+  public boolean matchesEncoding(byte[] buffer, int start, int end) {
+    int keyEnd = end - suffix.length;
+    return end - start == getEncodedLength()
+        && new ByteReader(buffer, start, end - start).readVarint() == bytes.length
+        && Arrays.equals(buffer, keyEnd - bytes.length, keyEnd, bytes, 0, bytes.length)
+        && Arrays.equals(buffer, keyEnd, end, suffix, 0, suffix.length);
+  }
+
+  /** Returns the key of a sub-row of this key's owner. Takes ownership of {@code newSuffix}. */
+  public Key withSuffix(byte[] newSuffix) {
+    if (newSuffix.length == 0 || newSuffix.length > MAX_SUFFIX_BYTES) {
+      throw new MalformedDataException(
+          "a key suffix has %d bytes; expected 1 to %d"
+              .formatted(newSuffix.length, MAX_SUFFIX_BYTES));
+    }
+    return new Key(bytes, newSuffix, hash);
+  }
+
+  public boolean hasSuffix() {
+    return suffix.length > 0;
+  }
+
+  /** Returns the slot group of a key with {@code hash}. */
+  public static int getSlotGroup(long hash) {
+    return (int) (hash >>> (Long.SIZE - SLOT_GROUP_BITS));
   }
 
   /** Returns the lowest hash, as an unsigned number, of a key in {@code leaf}. */
@@ -49,37 +132,55 @@ public final class Key implements Comparable<Key> {
     return getLeaf(hash);
   }
 
-  /** Returns the key's bytes, which the caller must not modify. */
+  /** Returns the key's bytes without the suffix, which the caller must not modify. */
   public byte[] getBytes() {
     return bytes;
   }
 
   /** Returns the key's slot group. All keys of a transaction have the same one. */
   public int getSlotGroup() {
-    return getLeaf() / (LEAF_COUNT / SLOT_GROUP_COUNT);
+    return getSlotGroup(hash);
   }
 
   public long getHash() {
     return hash;
   }
 
+  /** Returns a hash for caches and hash tables, which differs between the sub-rows of a key. */
+  public long getLookupHash() {
+    return hasSuffix() ? hash ^ HASHER.hashBytesToLong(suffix) : hash;
+  }
+
   @Override
   public int compareTo(Key other) {
     int order = Long.compareUnsigned(hash, other.hash);
-    return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
+    if (order != 0) {
+      return order;
+    }
+    if (bytes.length != other.bytes.length) {
+      return Arrays.compareUnsigned(encodeKey(), other.encodeKey());
+    }
+    order = Arrays.compareUnsigned(bytes, other.bytes);
+    return order != 0 ? order : Arrays.compareUnsigned(suffix, other.suffix);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+    return other instanceof Key key
+        && hash == key.hash
+        && Arrays.equals(bytes, key.bytes)
+        && Arrays.equals(suffix, key.suffix);
   }
 
   @Override
   public int hashCode() {
-    return (int) hash;
+    return (int) getLookupHash();
   }
 
-  /** Returns the key in printable ASCII, with other bytes as {@code \xNN}, so it is safe to log. */
+  /**
+   * Returns the key in printable ASCII, with other bytes as {@code \xNN}, so it is safe to log. A
+   * suffix follows {@code \s} in hexadecimal.
+   */
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();
@@ -87,6 +188,6 @@ public final class Key implements Comparable<Key> {
       boolean printable = character >= ' ' && character <= '~' && character != '\\';
       text.append(printable ? String.valueOf(character) : "\\x%02x".formatted((int) character));
     }
-    return text.toString();
+    return hasSuffix() ? text + "\\s" + HexFormat.of().formatHex(suffix) : text.toString();
   }
 }

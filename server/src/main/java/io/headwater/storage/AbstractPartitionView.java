@@ -8,7 +8,6 @@ import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
-import io.headwater.storage.RowKeys.Section;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -20,22 +19,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that a partition and its snapshots have in common. */
-public abstract class AbstractPartitionView implements PartitionView {
+abstract class AbstractPartitionView implements PartitionView {
   /** A poll that finds no expiry within this time makes the polls until then free. */
   private static final long EXPIRY_LOOKAHEAD_MILLIS = 10_000;
 
-  private static final byte[] EMPTY_KEY = {};
-
-  final RowKeys rowKeys;
   private final EngineView view;
 
-  AbstractPartitionView(EngineView view, RowKeys rowKeys) {
+  AbstractPartitionView(EngineView view) {
     this.view = view;
-    this.rowKeys = rowKeys;
-  }
-
-  public static Family getFamily(Table table) {
-    return table == Table.QUEUE ? Family.QUEUE : Family.INDEXES;
   }
 
   abstract QueueRange getQueueRange();
@@ -92,10 +83,10 @@ public abstract class AbstractPartitionView implements PartitionView {
   public void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor) {
     scanRows(
         Family.METADATA,
-        rowKeys.getHashStart(range.first()),
+        RowKeys.getHashStart(range.first()),
         range.last() == HashRange.ALL.last()
-            ? rowKeys.getLeafStart(Key.LEAF_COUNT)
-            : rowKeys.getHashStart(range.last() + 1),
+            ? RowKeys.getLeafStart(Key.LEAF_COUNT)
+            : RowKeys.getHashStart(range.last() + 1),
         (rowKey, value) ->
             visitor.test(
                 RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET),
@@ -104,18 +95,21 @@ public abstract class AbstractPartitionView implements PartitionView {
 
   @Override
   public void scanTombstones(
-      Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor) {
-    byte[] endKey = rowKeys.getSectionEnd(Section.TOMBSTONES);
+      Version firstVersion, @Nullable Key previousKey, BiPredicate<Key, KeyMetadata> visitor) {
+    byte[] endKey = Section.TOMBSTONES.getEndKey();
     BiPredicate<byte[], byte[]> rowVisitor =
         (rowKey, value) ->
             visitor.test(
                 RowKeys.decodeKey(rowKey, RowKeys.TOMBSTONE_KEY_OFFSET),
                 MetadataRow.decodeMetadata(rowKey, value));
-    if (firstVersion.equals(Version.ZERO) && firstKey.length == 0) {
+    if (firstVersion.equals(Version.ZERO) && previousKey == null) {
       scanIndex(Section.TOMBSTONES, endKey, endKey, rowVisitor);
     } else {
-      scanRows(
-          Family.INDEXES, rowKeys.encodeTombstoneKey(firstVersion, firstKey), endKey, rowVisitor);
+      byte[] startKey =
+          previousKey == null
+              ? RowKeys.getTombstoneStart(firstVersion)
+              : RowKeys.getSuccessor(RowKeys.encodeTombstoneKey(firstVersion, previousKey));
+      scanRows(Family.STATE, startKey, endKey, rowVisitor);
     }
   }
 
@@ -138,28 +132,28 @@ public abstract class AbstractPartitionView implements PartitionView {
 
   @Override
   public byte @Nullable [] findRow(Table table, byte[] key) {
-    byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
-    byte[] row = view.getValue(getFamily(table), rowKey);
+    byte[] rowKey = table.getSection().encodeRowKey(key);
+    byte[] row = view.getValue(Family.STATE, rowKey);
     return row == null ? null : decodeTableRow(rowKey, row);
   }
 
   @Override
   public void scanTable(Table table, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
-    Section section = Section.getSection(table);
-    byte[] startKey = rowKeys.encodeSectionKey(section, firstKey);
-    byte[] endKey = rowKeys.getSectionEnd(section);
+    Section section = table.getSection();
+    byte[] startKey = section.encodeRowKey(firstKey);
+    byte[] endKey = section.getEndKey();
     if (table == Table.QUEUE) {
       QueueRange range = getQueueRange();
       startKey = Arrays.compareUnsigned(startKey, range.start()) < 0 ? range.start() : startKey;
       endKey = range.end();
     }
     scanRows(
-        getFamily(table),
+        Family.STATE,
         startKey,
         endKey,
         (rowKey, value) ->
             visitor.test(
-                Arrays.copyOfRange(rowKey, RowKeys.SUFFIX_OFFSET, rowKey.length),
+                Arrays.copyOfRange(rowKey, Section.SUFFIX_OFFSET, rowKey.length),
                 decodeTableRow(rowKey, value)));
   }
 
@@ -168,16 +162,16 @@ public abstract class AbstractPartitionView implements PartitionView {
     return content.readBytes(content.getRemaining());
   }
 
-  private byte[] encodeExpiryBound(long timeMillis, long offsetMillis) {
+  private static byte[] encodeExpiryBound(long timeMillis, long offsetMillis) {
     long boundMillis = Math.min(timeMillis, Records.NO_EXPIRY - offsetMillis) + offsetMillis;
-    return rowKeys.encodeExpiryKey(boundMillis, EMPTY_KEY);
+    return RowKeys.getExpiryStart(boundMillis);
   }
 
   private void scanIndex(
       Section section, byte[] endKey, byte[] searchEndKey, BiPredicate<byte[], byte[]> visitor) {
     Row firstRow = findFirstRow(section, endKey, searchEndKey);
     if (firstRow != null && visitor.test(firstRow.key(), firstRow.value())) {
-      scanRows(Family.INDEXES, RowKeys.getSuccessor(firstRow.key()), endKey, visitor);
+      scanRows(Family.STATE, RowKeys.getSuccessor(firstRow.key()), endKey, visitor);
     }
   }
 

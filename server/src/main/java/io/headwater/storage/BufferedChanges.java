@@ -7,11 +7,10 @@ import org.jspecify.annotations.Nullable;
  * The changes of some consecutive batches. Immutable, because it ignores the entries of {@code
  * keyLog} from {@code endAddress}.
  */
-record BufferedChanges(
-    KeyChangeLog keyLog, long endAddress, RowChanges indexRows, RowChanges queueRows) {
+record BufferedChanges(KeyChangeLog keyLog, long endAddress, RowChanges stateRows) {
   /** Includes the ignored entries of {@code keyLog}. Only for the appending thread. */
   long getHeapBytes() {
-    return keyLog.getHeapBytes() + indexRows.getHeapBytes() + queueRows.getHeapBytes();
+    return keyLog.getHeapBytes() + stateRows.getHeapBytes();
   }
 
   @Nullable KeyChange findChange(Key key) {

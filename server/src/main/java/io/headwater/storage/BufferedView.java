@@ -8,15 +8,12 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that result from applying {@code changes} to {@code stored}. STATE is unchanged. */
-record BufferedView(BufferedChanges changes, EngineView stored, RowKeys rowKeys)
-    implements EngineView {
+/** The rows that result from applying {@code changes} to {@code stored}. */
+record BufferedView(BufferedChanges changes, EngineView stored) implements EngineView {
   @Override
   public byte @Nullable [] getValue(Family family, byte[] rowKey) {
     return switch (family) {
-      case STATE -> stored.getValue(family, rowKey);
-      case INDEXES -> changes.indexRows().getValue(stored, rowKey);
-      case QUEUE -> changes.queueRows().getValue(stored, rowKey);
+      case STATE -> changes.stateRows().getValue(stored, rowKey);
       case METADATA, RECORDS -> {
         KeyChange change = changes.findChange(RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET));
         byte[] storedValue =
@@ -29,9 +26,7 @@ record BufferedView(BufferedChanges changes, EngineView stored, RowKeys rowKeys)
   @Override
   public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
     return switch (family) {
-      case STATE -> stored.openCursor(family, startKey, endKey);
-      case INDEXES -> changes.indexRows().openCursor(stored, startKey, endKey);
-      case QUEUE -> changes.queueRows().openCursor(stored, startKey, endKey);
+      case STATE -> changes.stateRows().openCursor(stored, startKey, endKey);
       case METADATA, RECORDS ->
           new MergingCursor(
               stored.openCursor(family, startKey, endKey),
@@ -50,7 +45,7 @@ record BufferedView(BufferedChanges changes, EngineView stored, RowKeys rowKeys)
     if (entry != null) {
       return entry.readMetadata();
     }
-    byte[] rowKey = rowKeys.encodeKey(key);
+    byte[] rowKey = RowKeys.encodeKey(key);
     byte[] row = stored.getValue(Family.METADATA, rowKey);
     return row == null ? null : MetadataRow.decodeMetadata(rowKey, row);
   }
@@ -72,7 +67,7 @@ record BufferedView(BufferedChanges changes, EngineView stored, RowKeys rowKeys)
     return () -> {
       while (true) {
         KeyChange change = keyChanges.get();
-        byte[] rowKey = change == null ? endKey : rowKeys.encodeKey(change.key());
+        byte[] rowKey = change == null ? endKey : RowKeys.encodeKey(change.key());
         if (change == null || Arrays.compareUnsigned(rowKey, endKey) >= 0) {
           return null;
         }

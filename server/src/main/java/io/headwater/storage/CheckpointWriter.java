@@ -20,14 +20,12 @@ final class CheckpointWriter {
   private record OversizedPatch(Key key, KeyMetadata metadata) {}
 
   private final Engine engine;
-  private final RowKeys rowKeys;
   private final KeyRows keyRows;
   private final List<OversizedPatch> oversizedPatches = new ArrayList<>();
   private List<Mutation> mutations = new ArrayList<>();
 
-  CheckpointWriter(Engine engine, RowKeys rowKeys, KeyRows keyRows) {
+  CheckpointWriter(Engine engine, KeyRows keyRows) {
     this.engine = engine;
-    this.rowKeys = rowKeys;
     this.keyRows = keyRows;
   }
 
@@ -38,8 +36,7 @@ final class CheckpointWriter {
     for (KeyChange change = keyChanges.get(); change != null; change = keyChanges.get()) {
       addKeyMutations(change);
     }
-    changes.indexRows().addMutations(mutations);
-    changes.queueRows().addMutations(mutations);
+    changes.stateRows().addMutations(mutations);
     mutations.addAll(stateMutations);
     writeMutations();
   }
@@ -53,9 +50,9 @@ final class CheckpointWriter {
     for (OversizedPatch patch : oversizedPatches) {
       byte[] record = readIntactRecord(patch);
       if (record != null) {
-        byte[] rowKey = rowKeys.encodeKey(patch.key);
+        byte[] rowKey = RowKeys.encodeKey(patch.key);
         mutations.add(new Mutation.Put(Family.RECORDS, rowKey, record));
-        putMetadata(rowKey, patch.metadata, MetadataRow.NO_PAYLOAD);
+        putMetadata(rowKey, MetadataRow.createUnpatched(patch.metadata, record));
         batchBytes += record.length;
       }
       if (batchBytes >= MAX_REBASE_BATCH_BYTES) {
@@ -67,13 +64,13 @@ final class CheckpointWriter {
   }
 
   private void addKeyMutations(KeyChange change) {
-    byte[] rowKey = rowKeys.encodeKey(change.key());
+    byte[] rowKey = RowKeys.encodeKey(change.key());
     KeyMetadata metadata = change.metadata();
     if (metadata != null) {
-      byte[] payload = mergePayload(change, rowKey);
-      putMetadata(rowKey, metadata, payload);
+      MetadataRow row = mergeRow(change, metadata, rowKey);
+      putMetadata(rowKey, row);
       if (MetadataRow.hasRecordRow(metadata)
-          && payload.length > MetadataRow.getMaxPatchBytes(metadata.recordBytes())) {
+          && row.payload().length > MetadataRow.getMaxPatchBytes(metadata.recordBytes())) {
         oversizedPatches.add(new OversizedPatch(change.key(), metadata));
       }
     } else if (change.hasStoredRow()) {
@@ -90,13 +87,13 @@ final class CheckpointWriter {
    * A damaged row stays damaged: without its patch, the record does not match the hash in its new
    * metadata. The next uncached read or scrub reports that, and the checkpoint need not fail.
    */
-  private byte[] mergePayload(KeyChange change, byte[] rowKey) {
+  private MetadataRow mergeRow(KeyChange change, KeyMetadata metadata, byte[] rowKey) {
     try {
-      return change.mergePayload(
+      return change.mergeRow(
           rowKey, change.needsStoredRows() ? engine.getValue(Family.METADATA, rowKey) : null);
     } catch (DamagedDataException exception) {
       logDamage(exception);
-      return MetadataRow.NO_PAYLOAD;
+      return MetadataRow.createUnpatched(metadata, null);
     }
   }
 
@@ -111,9 +108,8 @@ final class CheckpointWriter {
     }
   }
 
-  private void putMetadata(byte[] rowKey, KeyMetadata metadata, byte[] payload) {
-    byte[] row = new MetadataRow(metadata, payload).encodeRow(rowKey);
-    mutations.add(new Mutation.Put(Family.METADATA, rowKey, row));
+  private void putMetadata(byte[] rowKey, MetadataRow row) {
+    mutations.add(new Mutation.Put(Family.METADATA, rowKey, row.encodeRow(rowKey)));
   }
 
   private void writeMutations() {

@@ -8,7 +8,6 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.storage.DifferenceFormat.ChunkType;
-import io.headwater.storage.RowKeys.Section;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,7 +45,6 @@ final class DifferenceExporter implements DatabaseExporter {
 
   private final Function<EngineView, CopyState> stateReader;
   private final DatabaseExporter files;
-  private final RowKeys rowKeys;
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private List<Version> leafVersions = List.of();
 
@@ -60,11 +58,9 @@ final class DifferenceExporter implements DatabaseExporter {
   private boolean finished;
   private long chunkCount;
 
-  DifferenceExporter(
-      DatabaseExporter files, RowKeys rowKeys, Function<EngineView, CopyState> stateReader) {
+  DifferenceExporter(DatabaseExporter files, Function<EngineView, CopyState> stateReader) {
     this.stateReader = stateReader;
     this.files = files;
-    this.rowKeys = rowKeys;
   }
 
   @Override
@@ -124,7 +120,7 @@ final class DifferenceExporter implements DatabaseExporter {
       int leaf = step * SAMPLE_LEAF_STRIDE % Key.LEAF_COUNT;
       try (EngineView.Cursor cursor =
           view.openCursor(
-              Family.METADATA, rowKeys.getLeafStart(leaf), rowKeys.getLeafStart(leaf + 1))) {
+              Family.METADATA, RowKeys.getLeafStart(leaf), RowKeys.getLeafStart(leaf + 1))) {
         for (; keyCount < SAMPLE_KEY_COUNT && cursor.advanceRow(); keyCount++) {
           KeyMetadata metadata = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
           int byteCount = metadata.recordBytes() + StateCursor.METADATA_BYTES;
@@ -156,7 +152,7 @@ final class DifferenceExporter implements DatabaseExporter {
     List<ChangedKey> changedKeys = new ArrayList<>();
     Key lastKey = null;
     try (EngineView.Cursor cursor =
-        openCursor(view, Family.METADATA, rowKeys.getPartitionStart(), rowKeys.getPartitionEnd())) {
+        openCursor(view, Family.METADATA, RowKeys.getPartitionStart(), RowKeys.getPartitionEnd())) {
       for (long byteCount = 0;
           byteCount < CHUNK_BYTES && fingerprints.size() + changedKeys.size() < CHUNK_KEY_COUNT; ) {
         if (!cursor.advanceRow()) {
@@ -176,9 +172,9 @@ final class DifferenceExporter implements DatabaseExporter {
       }
     }
     keysSent = lastKey == null;
-    nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+    nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.KEYS);
-    chunk.writeNullableBytes(lastKey == null ? null : lastKey.getBytes());
+    chunk.writeNullable(lastKey, Key::writeTo);
     chunk.writeList(fingerprints, (fingerprint, output) -> output.writeLong(fingerprint));
     writeStates(view, changedKeys, chunk);
     return chunk;
@@ -194,13 +190,11 @@ final class DifferenceExporter implements DatabaseExporter {
               changed.row.assembleState(
                   changed.key,
                   MetadataRow.hasRecordRow(changed.row.metadata())
-                      ? view.getValue(Family.RECORDS, rowKeys.encodeKey(changed.key))
+                      ? view.getValue(Family.RECORDS, RowKeys.encodeKey(changed.key))
                       : null);
         });
     for (int index = 0; index < states.length; index++) {
-      states[index]
-          .metadata()
-          .writeTo(chunk.writeSizedBytes(changedKeys.get(index).key.getBytes()));
+      states[index].metadata().writeTo(changedKeys.get(index).key.writeTo(chunk));
       chunk.writeNullableBytes(states[index].record());
     }
   }
@@ -221,7 +215,7 @@ final class DifferenceExporter implements DatabaseExporter {
         }
         ByteReader content = RowChecksums.verifyChecksum(row.key(), row.value());
         chunk.writeSizedBytes(
-            Arrays.copyOfRange(row.key(), RowKeys.SUFFIX_OFFSET, row.key().length));
+            Arrays.copyOfRange(row.key(), Section.SUFFIX_OFFSET, row.key().length));
         chunk.writeSizedBytes(content.readBytes(content.getRemaining()));
         nextRowKey = RowKeys.getSuccessor(row.key());
       }
@@ -232,11 +226,10 @@ final class DifferenceExporter implements DatabaseExporter {
   private EngineView.Cursor openTableCursor(EngineView view, Table table) {
     if (table == Table.QUEUE) {
       QueueRange range = stateReader.apply(view).queueRange;
-      return openCursor(view, Family.QUEUE, range.start(), range.end());
+      return openCursor(view, Family.STATE, range.start(), range.end());
     }
-    Section section = Section.getSection(table);
-    return openCursor(
-        view, Family.INDEXES, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+    Section section = table.getSection();
+    return openCursor(view, Family.STATE, section.getStartKey(), section.getEndKey());
   }
 
   private EngineView.Cursor openCursor(

@@ -30,7 +30,6 @@ final class DifferenceImporter {
   private static final int MAX_BATCH_REMOVAL_COUNT = 4096;
 
   private final EnginePartitionStore store;
-  private final RowKeys rowKeys;
 
   /** Unlike the hash tree's versions, these rise only once a whole leaf has been updated. */
   private final List<Version> leafVersions = new ArrayList<>();
@@ -46,8 +45,7 @@ final class DifferenceImporter {
 
   DifferenceImporter(EnginePartitionStore store) {
     this.store = store;
-    this.rowKeys = store.rowKeys;
-    this.nextRowKey = rowKeys.getPartitionStart();
+    this.nextRowKey = RowKeys.getPartitionStart();
     for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
       leafVersions.add(getMaxVersion(leaf));
     }
@@ -60,7 +58,7 @@ final class DifferenceImporter {
 
   /** Returns the token for {@link Exporter#resumeFrom}. */
   byte[] beginAttempt() {
-    nextRowKey = rowKeys.getPartitionStart();
+    nextRowKey = RowKeys.getPartitionStart();
     nextLeaf = 0;
     chunkCount = 0;
     header = null;
@@ -90,27 +88,27 @@ final class DifferenceImporter {
     store.beginBatch().commit(header);
     LOGGER.info(
         "partition={} was updated in place: {} keys received, {} removed, {} bytes transferred",
-        rowKeys.getPartition(),
+        store.partition,
         receivedKeyCount,
         removedKeyCount,
         receivedBytes);
   }
 
   private void applyKeys(ByteReader content) {
-    Key lastKey = content.readNullable(reader -> new Key(reader.readSizedBytes()));
+    Key lastKey = content.readNullable(Key::readFrom);
     LongSet fingerprints = new LongOpenHashSet(content.readList(ByteReader::readLong));
     Map<Key, KeyState> states = new LinkedHashMap<>();
     while (content.getRemaining() > 0) {
       states.put(
-          new Key(content.readSizedBytes()),
+          Key.readFrom(content),
           new KeyState(
               KeyMetadata.readFrom(content), content.readNullable(ByteReader::readSizedBytes)));
     }
     receivedKeyCount += states.size();
     byte[] endRowKey =
         lastKey == null
-            ? rowKeys.getPartitionEnd()
-            : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+            ? RowKeys.getPartitionEnd()
+            : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
     replaceKeys(endRowKey, fingerprints, states);
     nextRowKey = endRowKey;
     for (; nextLeaf < (lastKey == null ? Key.LEAF_COUNT : lastKey.getLeaf()); nextLeaf++) {

@@ -32,8 +32,7 @@ public final class EngineNodeStore implements NodeStore {
         groupId,
         _ -> {
           EnginePartitionStore store =
-              new EnginePartitionStore(
-                  engines.openEngine(groupId), new RowKeys(groupId), cache, scheduler);
+              new EnginePartitionStore(engines.openEngine(groupId), groupId, cache, scheduler);
           store.loadState();
           return store;
         });

@@ -4,7 +4,6 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
-import io.headwater.storage.RowKeys.Section;
 import org.jspecify.annotations.Nullable;
 
 /** A partition as of one batch. */
@@ -14,11 +13,8 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   private final CheckpointScheduler scheduler;
 
   EnginePartitionSnapshot(
-      WriteBuffer.Snapshot snapshot,
-      RowKeys rowKeys,
-      KeyRows keyRows,
-      CheckpointScheduler scheduler) {
-    super(snapshot.view, rowKeys);
+      WriteBuffer.Snapshot snapshot, KeyRows keyRows, CheckpointScheduler scheduler) {
+    super(snapshot.view);
     this.snapshot = snapshot;
     this.keyRows = keyRows;
     this.scheduler = scheduler;
@@ -40,7 +36,7 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   /** The cursor reads the engine only, never the record cache. */
   StateCursor openStateCursor(LeafRange range) {
     return new StateCursor(
-        snapshot.view, rowKeys.getLeafStart(range.start()), rowKeys.getLeafStart(range.end()));
+        snapshot.view, RowKeys.getLeafStart(range.start()), RowKeys.getLeafStart(range.end()));
   }
 
   /** Opens the rows of {@code family} from {@code startKey} to {@code endKey}, exclusive. */
@@ -60,8 +56,7 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
 
   @Override
   public PartitionSnapshot openCheckpointSnapshot() {
-    return new EnginePartitionSnapshot(
-        snapshot.openCheckpointSnapshot(), rowKeys, keyRows, scheduler);
+    return new EnginePartitionSnapshot(snapshot.openCheckpointSnapshot(), keyRows, scheduler);
   }
 
   @Override
@@ -71,8 +66,7 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
 
   @Override
   @Nullable Row findFirstRow(Section section, byte[] endKey, byte[] searchEndKey) {
-    return new IndexHead(snapshot.view, rowKeys.getSectionStart(section))
-        .findFirstRow(endKey, endKey);
+    return new IndexHead(snapshot.view, section.getStartKey()).findFirstRow(endKey, endKey);
   }
 
   @Override

@@ -9,9 +9,9 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.runtime.RequestBudget;
-import io.headwater.storage.RowKeys.Section;
 import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,8 +33,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private static final int MAX_REWRITTEN_BYTES_PER_DELETED_BYTE = 100;
 
+  final int partition;
   private final Engine engine;
-  private final byte[] stateKey;
+  private final byte[] stateKey = Section.STATE.getStartKey();
   private final HashTree tree = new HashTree();
   private final HashTreeLog treeLog;
   private final WriteBuffer buffer;
@@ -55,17 +56,20 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
+  /** The share of each slot group in {@link #tombstoneBytes}. Guarded by this object's lock. */
+  private final long[] groupTombstoneBytes = new long[Key.SLOT_GROUP_COUNT];
+
   EnginePartitionStore(
-      Engine engine, RowKeys rowKeys, RecordCache cache, CheckpointScheduler scheduler) {
-    WriteBuffer buffer = new WriteBuffer(engine, rowKeys);
-    super(buffer, rowKeys);
+      Engine engine, int partition, RecordCache cache, CheckpointScheduler scheduler) {
+    WriteBuffer buffer = new WriteBuffer(engine);
+    super(buffer);
     this.buffer = buffer;
     this.engine = engine;
+    this.partition = partition;
     this.scheduler = scheduler;
-    stateKey = rowKeys.getSectionStart(Section.STATE);
-    treeLog = new HashTreeLog(tree, rowKeys);
-    keyRows = new KeyRows(buffer, rowKeys, cache);
-    indexes = new KeyIndexes(buffer, rowKeys);
+    treeLog = new HashTreeLog(tree);
+    keyRows = new KeyRows(buffer, cache);
+    indexes = new KeyIndexes(buffer);
     checkpointer =
         new Checkpointer(
             engine,
@@ -73,7 +77,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             scheduler,
             this,
             this::encodeState,
-            () -> new CheckpointWriter(engine, rowKeys, keyRows));
+            () -> new CheckpointWriter(engine, keyRows));
     scheduler.addPartition(checkpointer);
   }
 
@@ -88,7 +92,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     } catch (DamagedDataException exception) {
       LOGGER.error(
           "partition={} has a damaged state and will be refilled from other nodes: {}",
-          rowKeys.getPartition(),
+          partition,
           exception.getMessage());
       var _ = beginImport();
       return;
@@ -195,7 +199,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public EnginePartitionSnapshot openSnapshot() {
-    return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows, scheduler);
+    return new EnginePartitionSnapshot(buffer.openSnapshot(), keyRows, scheduler);
   }
 
   @Override
@@ -317,11 +321,12 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     differenceImporter = null;
     checkpointer.replaceContents(
         () -> {
-          buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
+          buffer.publishBatch(null, QueueRange.EMPTY);
           treeLog.clear();
           indexes.resetHeads();
           keyCount = 0;
           tombstoneBytes = 0;
+          Arrays.fill(groupTombstoneBytes, 0);
           replacement.run();
           keyRows.abandonCachedEntries();
         });
@@ -330,7 +335,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private ByteReader readStateRow(EngineView view) {
     byte[] value = view.getValue(Family.STATE, stateKey);
     if (value == null) {
-      throw new IllegalStateException("partition=%d is empty".formatted(rowKeys.getPartition()));
+      throw new IllegalStateException("partition=%d is empty".formatted(partition));
     }
     return RowChecksums.verifyChecksum(stateKey, value);
   }
@@ -339,7 +344,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     ByteReader stateRow = readStateRow(view);
     StateRow state = StateRow.readFrom(stateRow);
     var copyTree = new HashTree();
-    new HashTreeLog(copyTree, rowKeys).loadTree(view, stateRow);
+    new HashTreeLog(copyTree).loadTree(view, stateRow);
     return new DifferenceExporter.CopyState(
         Objects.requireNonNull(state.header()),
         state.queueRange(),
@@ -352,21 +357,20 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         state.header(),
         state.tree(),
         engine.getFileBytes(),
-        new DifferenceExporter(files, rowKeys, this::readCopyState));
+        new DifferenceExporter(files, this::readCopyState));
   }
 
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
     List<Mutation> mutations = new ArrayList<>();
     for (Table table : Table.values()) {
-      Section section = Section.getSection(table);
+      Section section = table.getSection();
       mutations.add(
-          new Mutation.DeleteRange(
-              getFamily(table), rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section)));
+          new Mutation.DeleteRange(Family.STATE, section.getStartKey(), section.getEndKey()));
     }
     ByteReader copiedRow = readStateRow(copy);
-    long copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
+    List<Long> copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
     ByteWriter stateRow =
-        new StateRow(QueueRange.createEmptyRange(rowKeys), header, copiedTombstoneBytes)
+        new StateRow(QueueRange.EMPTY, header, copiedTombstoneBytes)
             .beginEncoding()
             .writeBytes(copiedRow.readBytes(copiedRow.getRemaining()));
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
@@ -375,7 +379,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private synchronized void decodeState(ByteReader stateRow) {
     StateRow state = StateRow.readFrom(stateRow);
-    tombstoneBytes = state.tombstoneBytes();
+    Arrays.setAll(groupTombstoneBytes, state.tombstoneBytes()::get);
+    tombstoneBytes = Arrays.stream(groupTombstoneBytes).sum();
     treeLog.loadTree(engine, stateRow);
     keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
     buffer.publishBatch(state.header(), state.queueRange());
@@ -384,7 +389,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private List<Mutation> encodeState() {
     List<Mutation> mutations = new ArrayList<>();
     ByteWriter stateRow =
-        new StateRow(getQueueRange(), getHeader(), tombstoneBytes).beginEncoding();
+        new StateRow(
+                getQueueRange(), getHeader(), Arrays.stream(groupTombstoneBytes).boxed().toList())
+            .beginEncoding();
     treeLog.writeChanges(mutations, stateRow);
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
     return mutations;
@@ -415,20 +422,20 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
           () -> {
             buffer.changeKey(key, previous, next, delta);
             indexes.changeKey(key, previous, metadata);
-            tree.changeKey(key.getLeaf(), previous, metadata);
+            tree.changeKey(key, previous, metadata);
             treeLog.markLeafChanged(key.getLeaf());
           });
     }
 
     @Override
     public void putRow(Table table, byte[] key, byte[] value) {
-      byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
+      byte[] rowKey = table.getSection().encodeRowKey(key);
       ByteWriter content = new ByteWriter(value.length + Integer.BYTES).writeBytes(value);
       byte[] row = RowChecksums.appendChecksum(rowKey, content);
       steps.add(
           () -> {
             queueRange = table == Table.QUEUE ? queueRange.includeRow(rowKey) : queueRange;
-            buffer.changeRows(getFamily(table), rows -> rows.putRow(rowKey, row));
+            buffer.changeRows(rows -> rows.putRow(rowKey, row));
           });
     }
 
@@ -441,32 +448,29 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void deleteRowsBefore(Table table, byte[] endKey) {
       deleteRows(table, new byte[0], endKey);
       if (table == Table.QUEUE) {
-        byte[] endRowKey = rowKeys.encodeSectionKey(Section.QUEUE, endKey);
+        byte[] endRowKey = Table.QUEUE.getSection().encodeRowKey(endKey);
         steps.add(() -> queueRange = queueRange.trimRowsBefore(endRowKey));
       }
     }
 
     @Override
     public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
-      byte[] startRowKey = rowKeys.encodeSectionKey(Section.getSection(table), firstKey);
-      byte[] endRowKey = rowKeys.encodeSectionKey(Section.getSection(table), endKey);
-      deleteRowRange(table, startRowKey, endRowKey);
+      byte[] startRowKey = table.getSection().encodeRowKey(firstKey);
+      byte[] endRowKey = table.getSection().encodeRowKey(endKey);
+      deleteRowRange(startRowKey, endRowKey);
     }
 
     /** Deletes all rows of every {@link Table}. */
     void clearTables() {
       for (Table table : Table.values()) {
-        Section section = Section.getSection(table);
-        deleteRowRange(table, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+        Section section = table.getSection();
+        deleteRowRange(section.getStartKey(), section.getEndKey());
       }
-      steps.add(() -> queueRange = QueueRange.createEmptyRange(rowKeys));
+      steps.add(() -> queueRange = QueueRange.EMPTY);
     }
 
-    private void deleteRowRange(Table table, byte[] startRowKey, byte[] endRowKey) {
-      steps.add(
-          () ->
-              buffer.changeRows(
-                  getFamily(table), rows -> rows.deleteRange(startRowKey, endRowKey)));
+    private void deleteRowRange(byte[] startRowKey, byte[] endRowKey) {
+      steps.add(() -> buffer.changeRows(rows -> rows.deleteRange(startRowKey, endRowKey)));
     }
 
     @Override
@@ -489,8 +493,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {
       if (metadata != null && metadata.isTombstone()) {
-        tombstoneBytesChange += sign * PartitionStore.estimateTombstoneBytes(key);
-      } else if (metadata != null) {
+        long byteCount = sign * PartitionStore.estimateTombstoneBytes(key);
+        tombstoneBytesChange += byteCount;
+        steps.add(() -> groupTombstoneBytes[key.getSlotGroup()] += byteCount);
+      } else if (metadata != null && !key.hasSuffix()) {
         keyCountChange += sign;
       }
     }

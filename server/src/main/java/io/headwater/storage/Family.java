@@ -1,15 +1,14 @@
 package io.headwater.storage;
 
-/** The independent key spaces of an {@link Engine}, separated by access pattern. */
+/**
+ * The independent key spaces of an {@link Engine}, separated by access pattern. The ordinal is the
+ * identifier of the RocksDB column family.
+ */
 public enum Family {
-  /** The format version and each partition's header and hash tree: overwritten, rarely read. */
+  /** Every {@link Section}: the header, the hash tree, the indexes and the tables. */
   STATE,
   /** One small row per record or tombstone. */
   METADATA,
   /** Records that are too large for their metadata row. */
-  RECORDS,
-  /** The tombstone and expiry indexes, and each {@link Table} except the queue. */
-  INDEXES,
-  /** {@link Table#QUEUE}. */
-  QUEUE
+  RECORDS
 }

@@ -4,7 +4,6 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.hashtree.HashTree;
 import io.headwater.record.Key;
-import io.headwater.storage.RowKeys.Section;
 import java.util.BitSet;
 import java.util.List;
 
@@ -22,7 +21,6 @@ public final class HashTreeLog {
   private static final int MAX_LOGGED_LEAVES = 4 * Key.LEAF_COUNT;
 
   private final HashTree tree;
-  private final RowKeys rowKeys;
 
   /** The leaves that have changed since the last log row. */
   private final BitSet changedLeaves = new BitSet();
@@ -30,9 +28,8 @@ public final class HashTreeLog {
   private int loggedLeafCount;
   private int rowCount;
 
-  public HashTreeLog(HashTree tree, RowKeys rowKeys) {
+  public HashTreeLog(HashTree tree) {
     this.tree = tree;
-    this.rowKeys = rowKeys;
   }
 
   void markLeafChanged(int leaf) {
@@ -47,12 +44,12 @@ public final class HashTreeLog {
       byte[] rowKey;
       if (loggedLeafCount > MAX_LOGGED_LEAVES) {
         tree.writeLeaves(row);
-        rowKey = rowKeys.getSectionStart(Section.TREE_CHECKPOINT);
+        rowKey = Section.TREE_CHECKPOINT.getStartKey();
         loggedLeafCount = 0;
         rowCount = 0;
       } else {
         writeChangedLeaves(row);
-        rowKey = rowKeys.encodeTreeLogKey(rowCount++);
+        rowKey = RowKeys.encodeTreeLogKey(rowCount++);
       }
       mutations.add(RowChecksums.createPut(Family.STATE, rowKey, row));
       changedLeaves.clear();
@@ -62,7 +59,7 @@ public final class HashTreeLog {
 
   /** Loads an empty tree from {@code view} and from the rest of {@code stateRow}. */
   public void loadTree(EngineView view, ByteReader stateRow) {
-    byte[] checkpointKey = rowKeys.getSectionStart(Section.TREE_CHECKPOINT);
+    byte[] checkpointKey = Section.TREE_CHECKPOINT.getStartKey();
     byte[] checkpoint = view.getValue(Family.STATE, checkpointKey);
     if (checkpoint != null) {
       tree.readLeaves(RowChecksums.verifyChecksum(checkpointKey, checkpoint));
@@ -71,8 +68,8 @@ public final class HashTreeLog {
     try (EngineView.Cursor cursor =
         view.openCursor(
             Family.STATE,
-            rowKeys.encodeTreeLogKey(0),
-            rowKeys.encodeTreeLogKey(expectedRowCount))) {
+            RowKeys.encodeTreeLogKey(0),
+            RowKeys.encodeTreeLogKey(expectedRowCount))) {
       for (; cursor.advanceRow(); rowCount++) {
         loggedLeafCount +=
             tree.readLeaves(RowChecksums.verifyChecksum(cursor.getKey(), cursor.getValue()))

@@ -47,7 +47,7 @@ final class IndexHead {
    */
   @Nullable Row findFirstRow(byte[] endKey, byte[] searchEndKey) {
     if (firstRow == null && Arrays.compareUnsigned(lowerBound, endKey) < 0) {
-      try (EngineView.Cursor cursor = engine.openCursor(Family.INDEXES, lowerBound, searchEndKey)) {
+      try (EngineView.Cursor cursor = engine.openCursor(Family.STATE, lowerBound, searchEndKey)) {
         firstRow = cursor.advanceRow() ? new Row(cursor.getKey(), cursor.getValue()) : null;
         lowerBound = firstRow == null ? searchEndKey : firstRow.key();
       }

@@ -5,6 +5,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadata null if the key is removed
  * @param baseRecord the last whole record among the changes; null if there is none
+ * @param baseId the {@link MetadataRow#baseId} of {@code baseRecord}
  * @param patches lead from {@code baseRecord}, or else from the stored record, to the current one
  * @param hasStoredRow whether the key had a METADATA row before the changes
  * @param hasStoredRecordRow whether it had a RECORDS row
@@ -20,6 +22,7 @@ record KeyChange(
     Key key,
     @Nullable KeyMetadata metadata,
     byte @Nullable [] baseRecord,
+    int baseId,
     List<byte[]> patches,
     boolean hasStoredRow,
     boolean hasStoredRecordRow) {
@@ -34,29 +37,30 @@ record KeyChange(
       return null;
     }
     if (family == Family.METADATA) {
-      return new MetadataRow(metadata, mergePayload(rowKey, storedValue)).encodeRow(rowKey);
+      return mergeRow(rowKey, storedValue).encodeRow(rowKey);
     }
     return needsStoredRows() ? storedValue : MetadataRow.hasRecordRow(metadata) ? baseRecord : null;
   }
 
-  /** Returns the next {@link MetadataRow#payload}, or throws {@link DamagedDataException}. */
-  byte[] mergePayload(byte[] rowKey, byte @Nullable [] storedValue) {
+  /** Returns the row of a key that is not removed, or throws {@link DamagedDataException}. */
+  MetadataRow mergeRow(byte[] rowKey, byte @Nullable [] storedValue) {
+    KeyMetadata next = Objects.requireNonNull(metadata);
     if (patches.isEmpty()) {
-      return baseRecord == null || MetadataRow.hasRecordRow(metadata)
-          ? MetadataRow.NO_PAYLOAD
-          : baseRecord;
+      return MetadataRow.createUnpatched(next, baseRecord);
     }
+    int nextBaseId = baseId;
     List<byte[]> allPatches = new ArrayList<>(patches.size() + 1);
     if (needsStoredRows()) {
       MetadataRow stored = storedValue == null ? null : MetadataRow.decodeRow(rowKey, storedValue);
       if (stored == null || !MetadataRow.hasRecordRow(stored.metadata())) {
         throw new DamagedDataException("key=%s has a patch but no stored record".formatted(key));
       }
+      nextBaseId = stored.baseId();
       if (stored.payload().length > 0) {
         allPatches.add(stored.payload());
       }
     }
     allPatches.addAll(patches);
-    return Patches.composePatches(allPatches);
+    return new MetadataRow(next, nextBaseId, Patches.composePatches(allPatches));
   }
 }

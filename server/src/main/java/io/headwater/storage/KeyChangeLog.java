@@ -7,7 +7,6 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * varint       address of the previous entry with the same key hash, or 0
  * 1 byte       flags
  * varint       size of the key's patches since its last whole record, this entry's included
- * sized bytes  key
+ * sized bytes  encoded key
  * metadata     unless the key is removed
  * payload      a sized patch, a record that fits a metadata row, or the address of a larger record
  * </pre>
@@ -66,7 +65,7 @@ final class KeyChangeLog {
     ByteWriter writer = new ByteWriter(192 + key.getBytes().length);
     writer.writeVarint(headAddress).writeByte(flags | (next == null ? REMOVED_FLAG : 0));
     writer.writeVarint(patch == null ? 0 : earlierPatchBytes + patch.length);
-    writer.writeSizedBytes(key.getBytes());
+    key.writeTo(writer);
     if (next != null) {
       next.metadata().writeTo(writer);
     }
@@ -121,10 +120,12 @@ final class KeyChangeLog {
       entry = findEntry(readEntry(entry.previousAddress), key, endAddress);
     }
     Collections.reverse(patches);
+    KeyMetadata base = entry == null ? null : entry.readMetadata();
     return new KeyChange(
         key,
         newest.readMetadata(),
         entry == null ? null : entry.readRecord(),
+        base == null ? 0 : MetadataRow.computeBaseId(base),
         patches,
         newest.hasFlag(STORED_ROW_FLAG),
         newest.hasFlag(STORED_RECORD_ROW_FLAG));
@@ -206,11 +207,11 @@ final class KeyChangeLog {
     }
 
     private boolean hasKey(Key key) {
-      return Arrays.equals(block, keyOffset, keyEnd, key.getBytes(), 0, key.getBytes().length);
+      return key.matchesEncoding(block, keyOffset, keyEnd);
     }
 
     private Key readKey() {
-      return new Key(Arrays.copyOfRange(block, keyOffset, keyEnd));
+      return Key.decodeKey(block, keyOffset, keyEnd);
     }
 
     @Nullable KeyMetadata readMetadata() {

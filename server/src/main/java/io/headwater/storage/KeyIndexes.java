@@ -4,7 +4,6 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Records;
-import io.headwater.storage.RowKeys.Section;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,55 +12,53 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyIndexes {
   private final WriteBuffer buffer;
-  private final RowKeys rowKeys;
   private final IndexHead tombstoneHead;
   private final IndexHead expiryHead;
 
-  KeyIndexes(WriteBuffer buffer, RowKeys rowKeys) {
+  KeyIndexes(WriteBuffer buffer) {
     this.buffer = buffer;
-    this.rowKeys = rowKeys;
-    tombstoneHead = new IndexHead(buffer, rowKeys.getSectionStart(Section.TOMBSTONES));
-    expiryHead = new IndexHead(buffer, rowKeys.getSectionStart(Section.EXPIRY));
+    tombstoneHead = new IndexHead(buffer, Section.TOMBSTONES.getStartKey());
+    expiryHead = new IndexHead(buffer, Section.EXPIRY.getStartKey());
   }
 
   IndexHead getHead(Section section) {
-    return section == Section.EXPIRY ? expiryHead : tombstoneHead;
+    return section.equals(Section.EXPIRY) ? expiryHead : tombstoneHead;
   }
 
   void changeKey(Key key, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
     if (previous != null && previous.isTombstone()) {
-      deleteRow(tombstoneHead, rowKeys.encodeTombstoneKey(previous.version(), key.getBytes()));
+      deleteRow(tombstoneHead, RowKeys.encodeTombstoneKey(previous.version(), key));
     }
     if (next != null && next.isTombstone()) {
       ByteWriter content = new ByteWriter();
       next.writeTo(content);
-      putRow(tombstoneHead, rowKeys.encodeTombstoneKey(next.version(), key.getBytes()), content);
+      putRow(tombstoneHead, RowKeys.encodeTombstoneKey(next.version(), key), content);
     }
     long previousExpiry = previous == null ? Records.NO_EXPIRY : previous.expiryMillis();
     long nextExpiry = next == null ? Records.NO_EXPIRY : next.expiryMillis();
     if (previousExpiry != nextExpiry && previousExpiry != Records.NO_EXPIRY) {
-      deleteRow(expiryHead, rowKeys.encodeExpiryKey(previousExpiry, key.getBytes()));
+      deleteRow(expiryHead, RowKeys.encodeExpiryKey(previousExpiry, key));
     }
     if (previousExpiry != nextExpiry && nextExpiry != Records.NO_EXPIRY) {
-      byte[] rowKey = rowKeys.encodeExpiryKey(nextExpiry, key.getBytes());
+      byte[] rowKey = RowKeys.encodeExpiryKey(nextExpiry, key);
       putRow(expiryHead, rowKey, new ByteWriter(Integer.BYTES));
     }
   }
 
   /** Call this when the rows are replaced. */
   void resetHeads() {
-    tombstoneHead.resetBound(rowKeys.getSectionStart(Section.TOMBSTONES));
-    expiryHead.resetBound(rowKeys.getSectionStart(Section.EXPIRY));
+    tombstoneHead.resetBound(Section.TOMBSTONES.getStartKey());
+    expiryHead.resetBound(Section.EXPIRY.getStartKey());
   }
 
   private void putRow(IndexHead head, byte[] rowKey, ByteWriter content) {
     byte[] value = RowChecksums.appendChecksum(rowKey, content);
-    buffer.changeRows(Family.INDEXES, rows -> rows.putRow(rowKey, value));
+    buffer.changeRows(rows -> rows.putRow(rowKey, value));
     head.onRowPut(rowKey, value);
   }
 
   private void deleteRow(IndexHead head, byte[] rowKey) {
-    buffer.changeRows(Family.INDEXES, rows -> rows.deleteSingleRow(rowKey));
+    buffer.changeRows(rows -> rows.deleteSingleRow(rowKey));
     head.onRowDeleted(rowKey);
   }
 }

@@ -28,13 +28,11 @@ final class KeyRows {
   record Update(Key key, @Nullable KeyMetadata previous, @Nullable KeyState next) {}
 
   private final WriteBuffer buffer;
-  private final RowKeys rowKeys;
   private final RecordCache cache;
   private volatile int cacheOwner;
 
-  KeyRows(WriteBuffer buffer, RowKeys rowKeys, RecordCache cache) {
+  KeyRows(WriteBuffer buffer, RecordCache cache) {
     this.buffer = buffer;
-    this.rowKeys = rowKeys;
     this.cache = cache;
     cacheOwner = cache.createOwner();
   }
@@ -102,7 +100,7 @@ final class KeyRows {
     if (largeState != null) {
       return largeState;
     }
-    byte[] rowKey = rowKeys.encodeKey(key);
+    byte[] rowKey = RowKeys.encodeKey(key);
     byte[] value = view.getValue(Family.METADATA, rowKey);
     if (value == null) {
       return null;
@@ -171,7 +169,7 @@ final class KeyRows {
   }
 
   private CacheShard getShard(Key key) {
-    return cache.getShard(key.getHash());
+    return cache.getShard(key.getLookupHash());
   }
 
   private KeyState assembleState(EngineView view, Key key, byte[] rowKey, MetadataRow row) {

@@ -76,11 +76,15 @@ public interface PartitionView {
 
   /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
   default void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
-    scanTombstones(firstVersion, new byte[0], visitor);
+    scanTombstones(firstVersion, null, visitor);
   }
 
-  /** Like the other overload, but omits the keys of {@code firstVersion} below {@code firstKey}. */
-  void scanTombstones(Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor);
+  /**
+   * Like the other overload, but resumes after the tombstone of {@code previousKey} at {@code
+   * firstVersion}, unless that key is null.
+   */
+  void scanTombstones(
+      Version firstVersion, @Nullable Key previousKey, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Returns up to {@code limit} keys whose expiry time is at most {@code timeMillis}. */
   List<Key> findExpiredKeys(long timeMillis, int limit);

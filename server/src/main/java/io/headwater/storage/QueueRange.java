@@ -2,7 +2,6 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.storage.RowKeys.Section;
 import java.util.Arrays;
 
 /**
@@ -10,10 +9,9 @@ import java.util.Arrays;
  * queue. A read past the end needs no engine call, and no read visits trimmed rows.
  */
 record QueueRange(byte[] start, byte[] end) {
-  static QueueRange createEmptyRange(RowKeys rowKeys) {
-    byte[] sectionStart = rowKeys.getSectionStart(Section.QUEUE);
-    return new QueueRange(sectionStart, sectionStart);
-  }
+  static final QueueRange EMPTY =
+      new QueueRange(
+          Table.QUEUE.getSection().getStartKey(), Table.QUEUE.getSection().getStartKey());
 
   static QueueRange readFrom(ByteReader reader) {
     return new QueueRange(reader.readSizedBytes(), reader.readSizedBytes());

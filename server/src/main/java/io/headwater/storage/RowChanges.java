@@ -5,31 +5,29 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The buffered changes of the INDEXES or the QUEUE family. Immutable.
+ * The buffered changes of the indexes and the tables, in the STATE family. Immutable.
  *
  * @param puts the rows that were put and not deleted since
  * @param deletions disjoint ranges whose stored rows are deleted, each as end key and start key
  */
-record RowChanges(Family family, PersistentMap puts, PersistentMap deletions) {
-  RowChanges(Family family) {
-    this(family, PersistentMap.EMPTY, PersistentMap.EMPTY);
-  }
+record RowChanges(PersistentMap puts, PersistentMap deletions) {
+  static final RowChanges NONE = new RowChanges(PersistentMap.EMPTY, PersistentMap.EMPTY);
 
   RowChanges putRow(byte[] key, byte[] value) {
-    return new RowChanges(family, puts.putRow(key, value), deletions);
+    return new RowChanges(puts.putRow(key, value), deletions);
   }
 
   /** Deletes a row that no put ever overwrites, so a buffered put and this deletion cancel out. */
   RowChanges deleteSingleRow(byte[] key) {
     return puts.getValue(key) != null
-        ? new RowChanges(family, puts.deleteRow(key), deletions)
-        : new RowChanges(family, puts, addDeletion(key, RowKeys.getSuccessor(key)));
+        ? new RowChanges(puts.deleteRow(key), deletions)
+        : new RowChanges(puts, addDeletion(key, RowKeys.getSuccessor(key)));
   }
 
   RowChanges deleteRange(byte[] startKey, byte[] endKey) {
     return Arrays.compareUnsigned(startKey, endKey) >= 0
         ? this
-        : new RowChanges(family, puts.deleteRange(startKey, endKey), addDeletion(startKey, endKey));
+        : new RowChanges(puts.deleteRange(startKey, endKey), addDeletion(startKey, endKey));
   }
 
   long getHeapBytes() {
@@ -41,15 +39,17 @@ record RowChanges(Family family, PersistentMap puts, PersistentMap deletions) {
         range ->
             mutations.add(
                 Arrays.equals(RowKeys.getSuccessor(range.value()), range.key())
-                    ? new Mutation.Delete(family, range.value())
-                    : new Mutation.DeleteRange(family, range.value(), range.key())));
-    puts.visitRows(row -> mutations.add(new Mutation.Put(family, row.key(), row.value())));
+                    ? new Mutation.Delete(Family.STATE, range.value())
+                    : new Mutation.DeleteRange(Family.STATE, range.value(), range.key())));
+    puts.visitRows(row -> mutations.add(new Mutation.Put(Family.STATE, row.key(), row.value())));
   }
 
   /** Returns the value of {@code key} after these changes to {@code stored}. */
   byte @Nullable [] getValue(EngineView stored, byte[] key) {
     byte[] value = puts.getValue(key);
-    return value != null || findDeletionEnd(key) != null ? value : stored.getValue(family, key);
+    return value != null || findDeletionEnd(key) != null
+        ? value
+        : stored.getValue(Family.STATE, key);
   }
 
   /** Opens a cursor over the result of these changes to {@code stored}. */
@@ -91,7 +91,7 @@ record RowChanges(Family family, PersistentMap puts, PersistentMap deletions) {
     RemainingRows(EngineView stored, byte[] startKey, byte[] endKey) {
       this.stored = stored;
       this.endKey = endKey;
-      cursor = stored.openCursor(family, startKey, endKey);
+      cursor = stored.openCursor(Family.STATE, startKey, endKey);
     }
 
     @Override
@@ -109,7 +109,7 @@ record RowChanges(Family family, PersistentMap puts, PersistentMap deletions) {
         // A range with a second row may have millions, so the cursor seeks past it.
         if (Arrays.equals(deletionEnd, lastDeletionEnd)) {
           cursor.close();
-          cursor = stored.openCursor(family, deletionEnd, endKey);
+          cursor = stored.openCursor(Family.STATE, deletionEnd, endKey);
         }
         lastDeletionEnd = deletionEnd;
       }

@@ -6,97 +6,38 @@ import io.headwater.record.Version;
 import java.util.Arrays;
 
 /**
- * The engine keys of one partition. Integers are big-endian, so byte order is numeric order.
+ * The engine keys of a partition. Integers are big-endian, so byte order is numeric order. For an
+ * encoded key, see {@link Key}.
  *
  * <pre>
- * METADATA, RECORDS  partition (2) | key hash (8) | key
- * other families     partition (2) | section (1)  | suffix
+ * METADATA, RECORDS  slot group (1) | key hash (8) | encoded key
+ * STATE              section (1) | suffix
  *
  * section            suffix
- * STATE              none
- * TREE_CHECKPOINT    none
  * TREE_LOG           index (4)
- * TOMBSTONES         epoch (8) | sequence (8) | key
- * EXPIRY             expiry time with the sign bit flipped (8) | key
+ * TOMBSTONES         epoch (8) | sequence (8) | encoded key
+ * EXPIRY             expiry time with the sign bit flipped (8) | encoded key
  * each Table         the caller's key
  * </pre>
+ *
+ * <p>The slot group repeats the top bits of the hash, because RocksDB cuts files only at whole
+ * bytes of a prefix.
  */
 public final class RowKeys {
-  /** A key range within a partition. The ordinal is stored: add constants at the end. */
-  public enum Section {
-    STATE,
-    TREE_CHECKPOINT,
-    TREE_LOG,
-    TOMBSTONES,
-    EXPIRY,
-    QUEUE,
-    LOST_WRITES,
-    ADOPTED_KEYS,
-    STAGED_CHANGES,
-    CHANGE_INDEX,
-    UNRESOLVED_WRITES,
-    LOST_TRANSACTIONS,
-    APPLIED_GROUPS,
-    MISSED_REMOVALS,
-    OFFERED_CHANGES,
-    PURGED_KEYS,
-    SENT_GROUPS,
-    REPLAYABLE_WRITES,
-    EVIDENCE_INDEX,
-    REPLACED_CHANGES,
-    UNDO_ROWS,
-    DIVERGED_KEYS,
-    QUARANTINED_KEYS;
-
-    public static Section getSection(Table table) {
-      return switch (table) {
-        case QUEUE -> QUEUE;
-        case LOST_WRITES -> LOST_WRITES;
-        case ADOPTED_KEYS -> ADOPTED_KEYS;
-        case STAGED_CHANGES -> STAGED_CHANGES;
-        case CHANGE_INDEX -> CHANGE_INDEX;
-        case UNRESOLVED_WRITES -> UNRESOLVED_WRITES;
-        case LOST_TRANSACTIONS -> LOST_TRANSACTIONS;
-        case APPLIED_GROUPS -> APPLIED_GROUPS;
-        case MISSED_REMOVALS -> MISSED_REMOVALS;
-        case OFFERED_CHANGES -> OFFERED_CHANGES;
-        case PURGED_KEYS -> PURGED_KEYS;
-        case SENT_GROUPS -> SENT_GROUPS;
-        case REPLAYABLE_WRITES -> REPLAYABLE_WRITES;
-        case EVIDENCE_INDEX -> EVIDENCE_INDEX;
-        case REPLACED_CHANGES -> REPLACED_CHANGES;
-        case UNDO_ROWS -> UNDO_ROWS;
-        case DIVERGED_KEYS -> DIVERGED_KEYS;
-        case QUARANTINED_KEYS -> QUARANTINED_KEYS;
-      };
-    }
-  }
-
   /**
-   * Covers these keys, the values of all families, the delta format of patches, and {@link
-   * RocksDirectory}.
+   * Covers these keys, the values of all families, the delta format of patches, and the layout of a
+   * partition's directory.
    */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
-  static final int KEY_OFFSET = 2 + Long.BYTES;
-  public static final int SUFFIX_OFFSET = 3;
-  static final int TOMBSTONE_KEY_OFFSET = SUFFIX_OFFSET + 2 * Long.BYTES;
-  static final int EXPIRY_KEY_OFFSET = SUFFIX_OFFSET + Long.BYTES;
+  static final int KEY_OFFSET = 1 + Long.BYTES;
+  static final int TOMBSTONE_KEY_OFFSET = Section.SUFFIX_OFFSET + 2 * Long.BYTES;
+  static final int EXPIRY_KEY_OFFSET = Section.SUFFIX_OFFSET + Long.BYTES;
 
-  private static final int MAX_PARTITION = 0xFFFD;
-
-  private final int partition;
-
-  public RowKeys(int partition) {
-    if (partition < 0 || partition > MAX_PARTITION) {
-      throw new IllegalArgumentException(
-          "partition=%d must be between 0 and %d".formatted(partition, MAX_PARTITION));
-    }
-    this.partition = partition;
-  }
+  private RowKeys() {}
 
   static Key decodeKey(byte[] rowKey, int keyOffset) {
-    return new Key(Arrays.copyOfRange(rowKey, keyOffset, rowKey.length));
+    return Key.decodeKey(rowKey, keyOffset, rowKey.length);
   }
 
   /** Returns the lowest key above {@code rowKey}. */
@@ -105,74 +46,65 @@ public final class RowKeys {
   }
 
   /** Returns the row key of {@code key} in the METADATA and RECORDS families. */
-  public byte[] encodeKey(Key key) {
-    return startKey(partition, Long.BYTES + key.getBytes().length)
-        .writeLong(key.getHash())
-        .writeBytes(key.getBytes())
-        .getBuffer();
+  public static byte[] encodeKey(Key key) {
+    return key.writeEncoding(beginKey(key.getHash(), key.getEncodedLength())).getBuffer();
   }
 
-  public int getPartition() {
-    return partition;
+  /** Returns the lower bound of the row keys of every family. */
+  public static byte[] getPartitionStart() {
+    return getSlotGroupStart(0);
   }
 
-  public byte[] getPartitionStart() {
-    return startKey(partition, 0).getBuffer();
+  /** Returns the exclusive upper bound of the row keys of METADATA and RECORDS. */
+  public static byte[] getPartitionEnd() {
+    return getSlotGroupStart(Key.SLOT_GROUP_COUNT);
   }
 
-  public byte[] getPartitionEnd() {
-    return startKey(partition + 1, 0).getBuffer();
+  private static byte[] getSlotGroupStart(int slotGroup) {
+    return new byte[] {(byte) slotGroup};
   }
 
   /** Returns the lower bound of the keys in {@code leaf}, which may be {@link Key#LEAF_COUNT}. */
-  byte[] getLeafStart(int leaf) {
+  static byte[] getLeafStart(int leaf) {
     return leaf == Key.LEAF_COUNT ? getPartitionEnd() : getHashStart(Key.getFirstHash(leaf));
   }
 
   /** Returns the lower bound of the row keys of the keys with {@code hash}. */
-  byte[] getHashStart(long hash) {
-    return startKey(partition, Long.BYTES).writeLong(hash).getBuffer();
+  static byte[] getHashStart(long hash) {
+    return beginKey(hash, 0).getBuffer();
   }
 
-  public byte[] getSectionStart(Section section) {
-    return startSectionKey(section, 0).getBuffer();
+  static byte[] encodeTreeLogKey(int index) {
+    return Section.TREE_LOG.beginRowKey(Integer.BYTES).writeInt(index).getBuffer();
   }
 
-  public byte[] getSectionEnd(Section section) {
-    byte[] rowKey = getSectionStart(section);
-    rowKey[SUFFIX_OFFSET - 1]++;
-    return rowKey;
+  /** Returns the lower bound of the row keys of the tombstones with {@code version}. */
+  static byte[] getTombstoneStart(Version version) {
+    return Section.TOMBSTONES.encodeRowKey(version.encodeSortable());
   }
 
-  public byte[] encodeSectionKey(Section section, byte[] suffix) {
-    return startSectionKey(section, suffix.length).writeBytes(suffix).getBuffer();
+  public static byte[] encodeTombstoneKey(Version version, Key key) {
+    ByteWriter writer = Section.TOMBSTONES.beginRowKey(2 * Long.BYTES + key.getEncodedLength());
+    writer.writeLong(version.epoch()).writeLong(version.sequence());
+    return key.writeEncoding(writer).getBuffer();
   }
 
-  byte[] encodeTreeLogKey(int index) {
-    return startSectionKey(Section.TREE_LOG, Integer.BYTES).writeInt(index).getBuffer();
+  /** Returns the lower bound of the row keys of the keys that expire at {@code expiryMillis}. */
+  static byte[] getExpiryStart(long expiryMillis) {
+    return beginExpiryKey(expiryMillis, 0).getBuffer();
   }
 
-  byte[] encodeTombstoneKey(Version version, byte[] keyBytes) {
-    return startSectionKey(Section.TOMBSTONES, 2 * Long.BYTES + keyBytes.length)
-        .writeLong(version.epoch())
-        .writeLong(version.sequence())
-        .writeBytes(keyBytes)
-        .getBuffer();
+  public static byte[] encodeExpiryKey(long expiryMillis, Key key) {
+    return key.writeEncoding(beginExpiryKey(expiryMillis, key.getEncodedLength())).getBuffer();
   }
 
-  byte[] encodeExpiryKey(long expiryMillis, byte[] keyBytes) {
-    return startSectionKey(Section.EXPIRY, Long.BYTES + keyBytes.length)
-        .writeLong(expiryMillis ^ Long.MIN_VALUE)
-        .writeBytes(keyBytes)
-        .getBuffer();
+  private static ByteWriter beginExpiryKey(long expiryMillis, int keyBytes) {
+    return Section.EXPIRY
+        .beginRowKey(Long.BYTES + keyBytes)
+        .writeLong(expiryMillis ^ Long.MIN_VALUE);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  private ByteWriter startSectionKey(Section section, int suffixBytes) {
-    return startKey(partition, 1 + suffixBytes).writeByte(section.ordinal());
-  }
-
-  private static ByteWriter startKey(int partition, int remainingBytes) {
-    return new ByteWriter(2 + remainingBytes).writeByte(partition >>> 8).writeByte(partition);
+  private static ByteWriter beginKey(long hash, int keyBytes) {
+    return new ByteWriter(KEY_OFFSET + keyBytes).writeByte(Key.getSlotGroup(hash)).writeLong(hash);
   }
 }

@@ -8,11 +8,8 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.storage.EnginePartitionStore.TreeSnapshot;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +45,8 @@ public final class Scrubber {
   private final EnginePartitionStore store;
   private final BackgroundExecutor executor;
   private final Listener listener;
-  private final Queue<Family> remainingFamilies =
-      new ArrayDeque<>(EnumSet.complementOf(EnumSet.of(Family.METADATA, Family.RECORDS)));
   private byte[] nextRowKey;
+  private boolean finished;
   private int nextLeaf;
   private long verifiedKeyCount;
   private @Nullable Step step;
@@ -60,7 +56,7 @@ public final class Scrubber {
       EnginePartitionStore store, int firstLeaf, BackgroundExecutor executor, Listener listener) {
     this.store = store;
     this.nextLeaf = firstLeaf;
-    this.nextRowKey = store.rowKeys.getPartitionStart();
+    this.nextRowKey = RowKeys.getPartitionStart();
     this.executor = executor;
     this.listener = listener;
   }
@@ -92,7 +88,7 @@ public final class Scrubber {
       closeStep();
       return 0;
     }
-    if (remainingFamilies.isEmpty()) {
+    if (finished) {
       listener.onFinished();
       return 0;
     }
@@ -133,13 +129,11 @@ public final class Scrubber {
     long readBytes = 0;
     try (EnginePartitionSnapshot snapshot = store.openSnapshot();
         EngineView.Cursor cursor =
-            snapshot.openRowCursor(
-                remainingFamilies.element(), nextRowKey, store.rowKeys.getPartitionEnd())) {
+            snapshot.openRowCursor(Family.STATE, nextRowKey, Section.FORMAT.getStartKey())) {
       while (readBytes < TASK_BYTES) {
         Row row = RowCursor.readRow(cursor);
         if (row == null) {
-          remainingFamilies.remove();
-          nextRowKey = store.rowKeys.getPartitionStart();
+          finished = true;
           break;
         }
         RowChecksums.verifyChecksum(row.key(), row.value());
@@ -161,7 +155,7 @@ public final class Scrubber {
   /** The verification of {@code range} in one snapshot. */
   private final class Step {
     private static final TreeSummary EMPTY_LEAF =
-        new TreeSummary(RecordHash.ZERO, 0, 0, Version.ZERO);
+        new TreeSummary(RecordHash.ZERO, 0, 0, 0, Version.ZERO);
 
     private final LeafRange range;
     private final TreeSnapshot treeSnapshot;
@@ -177,7 +171,9 @@ public final class Scrubber {
           leafCount < candidates.getLeafCount() && byteCount < TASK_BYTES;
           leafCount++) {
         TreeSummary leaf = treeSnapshot.leaves().get(leafCount);
-        byteCount += leaf.recordBytes() + leaf.keyCount() * StateCursor.METADATA_BYTES;
+        byteCount +=
+            leaf.recordBytes()
+                + (leaf.keyCount() + leaf.subRowCount()) * StateCursor.METADATA_BYTES;
       }
       range = new LeafRange(candidates.start(), candidates.start() + leafCount);
       cursor = treeSnapshot.snapshot().openStateCursor(range);
@@ -188,11 +184,13 @@ public final class Scrubber {
     void addEntry(StateCursor.Entry entry) {
       KeyMetadata metadata = entry.state().metadata();
       int index = entry.key().getLeaf() - range.start();
+      int recordCount = metadata.isTombstone() ? 0 : 1;
       TreeSummary sum = recomputedLeaves[index];
       recomputedLeaves[index] =
           new TreeSummary(
               sum.hash().add(metadata.hash()),
-              sum.keyCount() + (metadata.isTombstone() ? 0 : 1),
+              sum.keyCount() + (entry.key().hasSuffix() ? 0 : recordCount),
+              sum.subRowCount() + (entry.key().hasSuffix() ? recordCount : 0),
               sum.recordBytes() + metadata.recordBytes(),
               Version.max(sum.maxVersion(), metadata.version()));
       readBytes += entry.getSizeBytes();
@@ -207,6 +205,7 @@ public final class Scrubber {
         TreeSummary recomputed = recomputedLeaves[index];
         if (!stored.hash().equals(recomputed.hash())
             || stored.keyCount() != recomputed.keyCount()
+            || stored.subRowCount() != recomputed.subRowCount()
             || stored.recordBytes() != recomputed.recordBytes()
             || recomputed.maxVersion().isAfter(stored.maxVersion())) {
           throw new DamagedDataException(

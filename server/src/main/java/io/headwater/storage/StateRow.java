@@ -2,6 +2,8 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,23 +12,35 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * see QueueRange        the queue's range
  * nullable sized bytes  header; absent while the partition is incomplete
- * varint                tombstone bytes
+ * varint                the first slot group that the partition owns
+ * list of varint        the tombstone bytes of each slot group that it owns, in ascending order
  * see HashTreeLog       the number of log rows and the latest leaves
  * 4 bytes               checksum
  * </pre>
+ *
+ * @param tombstoneBytes one element for each of the {@link Key#SLOT_GROUP_COUNT} slot groups
  */
-record StateRow(QueueRange queueRange, byte @Nullable [] header, long tombstoneBytes) {
+record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Long> tombstoneBytes) {
   static StateRow readFrom(ByteReader reader) {
-    return new StateRow(
-        QueueRange.readFrom(reader),
-        reader.readNullable(ByteReader::readSizedBytes),
-        reader.readVarint());
+    QueueRange queueRange = QueueRange.readFrom(reader);
+    byte[] header = reader.readNullable(ByteReader::readSizedBytes);
+    int firstSlotGroup = reader.readVarintAsInt();
+    List<Long> tombstoneBytes = reader.readList(ByteReader::readVarint);
+    if (firstSlotGroup != 0 || tombstoneBytes.size() != Key.SLOT_GROUP_COUNT) {
+      throw new DamagedDataException(
+          "the state row has %d slot groups from firstSlotGroup=%d; expected %d from 0"
+              .formatted(tombstoneBytes.size(), firstSlotGroup, Key.SLOT_GROUP_COUNT));
+    }
+    return new StateRow(queueRange, header, tombstoneBytes);
   }
 
   /** Returns a writer to which the caller appends the hash tree's part and the checksum. */
   ByteWriter beginEncoding() {
     ByteWriter writer = new ByteWriter(512);
     queueRange.writeTo(writer);
-    return writer.writeNullableBytes(header).writeVarint(tombstoneBytes);
+    return writer
+        .writeNullableBytes(header)
+        .writeVarint(0)
+        .writeList(tombstoneBytes, (byteCount, output) -> output.writeVarint(byteCount));
   }
 }

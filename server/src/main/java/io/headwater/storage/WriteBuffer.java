@@ -49,18 +49,12 @@ final class WriteBuffer implements EngineView {
 
     /** See {@link PartitionSnapshot#openCheckpointSnapshot}. */
     Snapshot openCheckpointSnapshot() {
-      RowKeys rowKeys = view.rowKeys();
       var keyLog = new KeyChangeLog();
-      var noChanges =
-          new BufferedChanges(
-              keyLog,
-              keyLog.getEndAddress(),
-              new RowChanges(Family.INDEXES),
-              new RowChanges(Family.QUEUE));
+      var noChanges = new BufferedChanges(keyLog, keyLog.getEndAddress(), RowChanges.NONE);
       return new Snapshot(
           null,
-          QueueRange.createEmptyRange(rowKeys),
-          new BufferedView(noChanges, stored.snapshot, rowKeys),
+          QueueRange.EMPTY,
+          new BufferedView(noChanges, stored.snapshot),
           stored.addReference(),
           () -> 0);
     }
@@ -100,16 +94,13 @@ final class WriteBuffer implements EngineView {
       QueueRange queueRange) {}
 
   private final Engine engine;
-  private final RowKeys rowKeys;
   private KeyChangeLog keyLog = new KeyChangeLog();
-  private RowChanges indexRows = new RowChanges(Family.INDEXES);
-  private RowChanges queueRows = new RowChanges(Family.QUEUE);
+  private RowChanges stateRows = RowChanges.NONE;
   private volatile State state;
 
-  WriteBuffer(Engine engine, RowKeys rowKeys) {
+  WriteBuffer(Engine engine) {
     this.engine = engine;
-    this.rowKeys = rowKeys;
-    state = new State(captureChanges(), null, null, QueueRange.createEmptyRange(rowKeys));
+    state = new State(captureChanges(), null, null, QueueRange.EMPTY);
   }
 
   void changeKey(
@@ -117,13 +108,8 @@ final class WriteBuffer implements EngineView {
     keyLog.appendChange(key, previous, next, delta);
   }
 
-  /** {@code family} is INDEXES or QUEUE. */
-  void changeRows(Family family, UnaryOperator<RowChanges> change) {
-    if (family == Family.QUEUE) {
-      queueRows = change.apply(queueRows);
-    } else {
-      indexRows = change.apply(indexRows);
-    }
+  void changeRows(UnaryOperator<RowChanges> change) {
+    stateRows = change.apply(stateRows);
   }
 
   /** Shows the changes so far to readers, all at once. */
@@ -158,12 +144,14 @@ final class WriteBuffer implements EngineView {
   /** Returns the size of the active and the frozen changes. */
   long getHeapBytes() {
     Frozen frozen = state.frozen;
-    return keyLog.getHeapBytes() + getRowBytes() + (frozen == null ? 0 : frozen.heapBytes);
+    return keyLog.getHeapBytes()
+        + stateRows.getHeapBytes()
+        + (frozen == null ? 0 : frozen.heapBytes);
   }
 
   /** Returns about how much heap the checkpoint of the active changes needs beside them. */
   long getCheckpointBytes() {
-    return keyLog.getCheckpointBytes() + getRowBytes();
+    return keyLog.getCheckpointBytes() + stateRows.getHeapBytes();
   }
 
   byte @Nullable [] getHeader() {
@@ -234,25 +222,20 @@ final class WriteBuffer implements EngineView {
         () -> frozenBytes + active.getHeapBytes());
   }
 
-  private long getRowBytes() {
-    return indexRows.getHeapBytes() + queueRows.getHeapBytes();
-  }
-
-  private BufferedView createView(State source, EngineView stored) {
+  private static BufferedView createView(State source, EngineView stored) {
     EngineView belowActive =
-        source.frozen == null ? stored : new BufferedView(source.frozen.changes, stored, rowKeys);
-    return new BufferedView(source.active, belowActive, rowKeys);
+        source.frozen == null ? stored : new BufferedView(source.frozen.changes, stored);
+    return new BufferedView(source.active, belowActive);
   }
 
   private void restartChanges(@Nullable Frozen frozen) {
     keyLog = new KeyChangeLog();
-    indexRows = new RowChanges(Family.INDEXES);
-    queueRows = new RowChanges(Family.QUEUE);
+    stateRows = RowChanges.NONE;
     State previous = state;
     state = new State(captureChanges(), frozen, previous.header, previous.queueRange);
   }
 
   private BufferedChanges captureChanges() {
-    return new BufferedChanges(keyLog, keyLog.getEndAddress(), indexRows, queueRows);
+    return new BufferedChanges(keyLog, keyLog.getEndAddress(), stateRows);
   }
 }

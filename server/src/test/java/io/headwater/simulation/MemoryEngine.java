@@ -118,14 +118,13 @@ public final class MemoryEngine implements Engine {
   /**
    * Flips a bit in the row that holds the record of {@code key}; returns false if there is none.
    */
-  public boolean damageRecord(int partition, Key key) {
-    return damageRow(Family.RECORDS, new RowKeys(partition).encodeKey(key))
-        || damageMetadata(partition, key);
+  public boolean damageRecord(Key key) {
+    return damageRow(Family.RECORDS, RowKeys.encodeKey(key)) || damageMetadata(key);
   }
 
   /** Flips a bit in the metadata row of {@code key}; returns false if there is none. */
-  public boolean damageMetadata(int partition, Key key) {
-    return damageRow(Family.METADATA, new RowKeys(partition).encodeKey(key));
+  public boolean damageMetadata(Key key) {
+    return damageRow(Family.METADATA, RowKeys.encodeKey(key));
   }
 
   /** Flips a bit in a value and in its durable version; returns false if there is no such row. */

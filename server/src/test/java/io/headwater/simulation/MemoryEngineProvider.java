@@ -46,7 +46,7 @@ public final class MemoryEngineProvider implements EngineProvider {
 
   /** See {@link MemoryEngine#damageRecord}. */
   public boolean damageRecord(int partition, Key key) {
-    return openEngine(partition).damageRecord(partition, key);
+    return openEngine(partition).damageRecord(key);
   }
 
   @Override

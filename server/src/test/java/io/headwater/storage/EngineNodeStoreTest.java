@@ -14,7 +14,6 @@ import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.simulation.MemoryEngineProvider;
-import io.headwater.storage.RowKeys.Section;
 import io.headwater.storage.cache.RecordCache;
 import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayList;
@@ -39,14 +38,14 @@ class EngineNodeStoreTest {
         }
       }
     }
-    byte[] checkpointKey = new RowKeys(0).getSectionStart(Section.TREE_CHECKPOINT);
+    byte[] checkpointKey = Section.TREE_CHECKPOINT.getStartKey();
     assertThat(engine.getValue(Family.STATE, checkpointKey)).isNotNull();
   }
 
   @Test
   void opensEmptyIfTheTreeIsDamaged() {
     writeRecords(store, 100, 300);
-    assertThat(engine.damageRow(Family.STATE, new RowKeys(0).encodeTreeLogKey(3))).isTrue();
+    assertThat(engine.damageRow(Family.STATE, RowKeys.encodeTreeLogKey(3))).isTrue();
     PartitionStore reopened = reopenPartition(0);
     assertThat(reopened.getHeader()).isNull();
     assertThat(reopened.getState(createKey(1))).isNull();
@@ -56,7 +55,7 @@ class EngineNodeStoreTest {
   @Test
   void damagedRecordIsNeitherReadNorExported() {
     writeRecords(store, 10, 300);
-    engine.damageRecord(0, createKey(3));
+    engine.damageRecord(createKey(3));
     assertThatThrownBy(() -> store.getRecord(createKey(3)))
         .isInstanceOf(DamagedDataException.class);
     assertThatThrownBy(() -> TestStores.readChunks(store.openExport().join(), new byte[0]))
@@ -67,7 +66,7 @@ class EngineNodeStoreTest {
   @Test
   void smallChangesLeaveTheBaseRecordUntilThePatchIsLarge() {
     Key key = createKey(1);
-    byte[] rowKey = new RowKeys(0).encodeKey(key);
+    byte[] rowKey = RowKeys.encodeKey(key);
     byte[] base = createRecord(1, 3000);
     writeRecord(store, key, 1, base);
     byte[] record = base;
@@ -115,7 +114,7 @@ class EngineNodeStoreTest {
     Engine recordingEngine = TestStores.observeEngine(engine, (name, _) -> calls.add(name));
     PartitionStore polled =
         new EnginePartitionStore(
-            recordingEngine, new RowKeys(1), new RecordCache(0), new CheckpointScheduler(0));
+            recordingEngine, 1, new RecordCache(0), new CheckpointScheduler(0));
     writeRecord(polled, createKey(1), 1, null);
     writeRecord(polled, createKey(2), 2, Records.createRecord(0, 60_000, new byte[0], 0, 0));
     StoreBatch batch = polled.beginBatch();

@@ -18,10 +18,9 @@ final class KeyRowsTest {
   private static final Key KEY = createKey(0);
 
   @AutoClose private final RecordCache cache = new RecordCache(8 << 10);
-  private final RowKeys rowKeys = new RowKeys(0);
   private final WriteBuffer buffer =
-      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run), rowKeys);
-  private final KeyRows keyRows = new KeyRows(buffer, rowKeys, cache);
+      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run));
+  private final KeyRows keyRows = new KeyRows(buffer, cache);
 
   @Test
   void evictionBetweenTwoUpdatesOfOneBatchLeavesNoStaleEntry() {

@@ -59,7 +59,7 @@ public final class PartitionModel {
       assertThat(store.summarizeLeaves(range)).isEqualTo(summarizeLeaves(range));
     }
     assertThat(store.getKeyCount()).isEqualTo(summarizeLeaves(LeafRange.ALL).keyCount());
-    long tombstoneCount = states.size() - store.getKeyCount();
+    long tombstoneCount = states.values().stream().filter(state -> state.record() == null).count();
     assertThat(store.getTombstoneBytes()).isBetween(32 * tombstoneCount, 128 * tombstoneCount);
   }
 
@@ -125,16 +125,19 @@ public final class PartitionModel {
   private TreeSummary summarizeLeaves(LeafRange range) {
     RecordHash hash = RecordHash.ZERO;
     long keyCount = 0;
+    long subRowCount = 0;
     long recordBytes = 0;
     for (Map.Entry<Key, KeyMetadata> entry : listMetadata(range)) {
       hash = hash.add(entry.getValue().hash());
-      keyCount += entry.getValue().isTombstone() ? 0 : 1;
+      int recordCount = entry.getValue().isTombstone() ? 0 : 1;
+      keyCount += entry.getKey().hasSuffix() ? 0 : recordCount;
+      subRowCount += entry.getKey().hasSuffix() ? recordCount : 0;
       recordBytes += entry.getValue().recordBytes();
     }
     Version maxVersion =
         maxVersions.subMap(range.start(), range.end()).values().stream()
             .reduce(Version.ZERO, Version::max);
-    return new TreeSummary(hash, keyCount, recordBytes, maxVersion);
+    return new TreeSummary(hash, keyCount, subRowCount, recordBytes, maxVersion);
   }
 
   private List<Map.Entry<Key, KeyMetadata>> listMetadata(LeafRange range) {

@@ -26,7 +26,7 @@ class ScrubberTest {
   private static final int KEY_COUNT = 2000;
   private static final int PAYLOAD_BYTES = 2000;
   private static final Key DAMAGED_KEY = createKey(7);
-  private static final byte[] DAMAGED_ROW_KEY = new RowKeys(0).encodeKey(DAMAGED_KEY);
+  private static final byte[] DAMAGED_ROW_KEY = RowKeys.encodeKey(DAMAGED_KEY);
 
   private final MemoryEngineProvider engines = new MemoryEngineProvider(1, Runnable::run);
   private final MemoryEngine engine = engines.openEngine(0);
@@ -94,13 +94,13 @@ class ScrubberTest {
 
   @Test
   void findsDamagedRecord() {
-    engine.damageRecord(0, DAMAGED_KEY);
+    engine.damageRecord(DAMAGED_KEY);
     verifyDamageIsFound("record of key=key:7");
   }
 
   @Test
   void findsDamagedMetadata() {
-    engine.damageMetadata(0, DAMAGED_KEY);
+    engine.damageMetadata(DAMAGED_KEY);
     verifyDamageIsFound("does not match its checksum");
   }
 
@@ -131,9 +131,8 @@ class ScrubberTest {
       batch.putRow(table, new byte[] {index}, new byte[20_000]);
     }
     batch.commit(TestStores.HEADER);
-    byte[] rowKey =
-        new RowKeys(0).encodeSectionKey(RowKeys.Section.getSection(table), new byte[] {100});
-    engine.damageRow(AbstractPartitionView.getFamily(table), rowKey);
+    byte[] rowKey = table.getSection().encodeRowKey(new byte[] {100});
+    engine.damageRow(Family.STATE, rowKey);
     verifyDamageIsFound("does not match its checksum");
   }
 
@@ -141,14 +140,13 @@ class ScrubberTest {
   void findsDamagedTombstoneIndex() {
     writeRecord(store, DAMAGED_KEY, KEY_COUNT + 1, null);
     engine.damageRow(
-        Family.INDEXES,
-        new RowKeys(0).encodeTombstoneKey(new Version(1, KEY_COUNT + 1), DAMAGED_KEY.getBytes()));
+        Family.STATE, RowKeys.encodeTombstoneKey(new Version(1, KEY_COUNT + 1), DAMAGED_KEY));
     verifyDamageIsFound("does not match its checksum");
   }
 
   @Test
   void findsDamagedStateRow() {
-    engine.damageRow(Family.STATE, new RowKeys(0).getSectionStart(RowKeys.Section.STATE));
+    engine.damageRow(Family.STATE, Section.STATE.getStartKey());
     verifyDamageIsFound("does not match its checksum");
   }
 

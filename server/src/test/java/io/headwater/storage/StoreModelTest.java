@@ -37,9 +37,7 @@ class StoreModelTest {
 
   private static final int[] PARTITIONS = {255, 256, 16384};
   private static final List<Key> KEYS =
-      IntStream.range(0, 40)
-          .mapToObj(index -> new Key((index == 0 ? "" : "key:" + index).getBytes(UTF_8)))
-          .toList();
+      IntStream.range(0, 40).mapToObj(StoreModelTest::createKey).toList();
 
   @TempDir Path directory;
 
@@ -72,6 +70,13 @@ class StoreModelTest {
   void rocksEngineMatchesModel(long seed) throws Exception {
     engines = TestStores.openEngines(directory.resolve("initial"));
     runOperations(seed, this::crashRocksEngines);
+  }
+
+  /** Every fourth key is a sub-row of the empty key or of {@code key:1}. */
+  private static Key createKey(int index) {
+    return index % 4 == 3
+        ? createKey(index / 4 % 2).withSuffix(new byte[1 + index / 8])
+        : new Key((index == 0 ? "" : "key:" + index).getBytes(UTF_8));
   }
 
   private void runOperations(long seed, CrashInjector crashInjector) throws Exception {

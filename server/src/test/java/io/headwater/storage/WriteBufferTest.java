@@ -15,7 +15,6 @@ import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.AfterEach;
@@ -28,8 +27,8 @@ class WriteBufferTest {
   private static final Key KEY = createKey(0);
 
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
-  private final MemoryEngine engine =
-      new MemoryEngine(MemoryEngine.Image.EMPTY, 1, backgroundTasks::add);
+  private final List<MemoryEngine> engines = List.of(createEngine(), createEngine());
+  private final MemoryEngine engine = engines.getFirst();
   private final List<Mutation> writtenMutations = new ArrayList<>();
   private final CheckpointScheduler scheduler = new CheckpointScheduler(BUFFER_BYTES);
   private final EnginePartitionStore store = openPartition(0);
@@ -69,7 +68,11 @@ class WriteBufferTest {
 
     store.writeCheckpoint();
     assertThat(writtenMutations)
-        .filteredOn(mutation -> mutation.family() != Family.STATE)
+        .filteredOn(
+            mutation ->
+                !(mutation instanceof Mutation.Put put
+                    && put.family() == Family.STATE
+                    && Arrays.equals(put.key(), Section.STATE.getStartKey())))
         .singleElement()
         .isInstanceOf(Mutation.DeleteRange.class);
   }
@@ -126,14 +129,18 @@ class WriteBufferTest {
     writeVersions(0, 2);
     store.writeCheckpoint();
     writeVersions(2, 3);
-    assertThat(engine.damageRow(Family.METADATA, store.rowKeys.encodeKey(KEY))).isTrue();
+    assertThat(engine.damageRow(Family.METADATA, RowKeys.encodeKey(KEY))).isTrue();
     store.writeCheckpoint();
     assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
   }
 
   @Test
   void separatesKeysWithEqualHashes() {
-    List<Key> keys = List.of(createCollidingKey(1), createCollidingKey(2), createCollidingKey(3));
+    List<Key> keys =
+        List.of(
+            TestStores.createCollidingKey(1),
+            TestStores.createCollidingKey(2),
+            TestStores.createCollidingKey(3));
     assertThat(keys).map(Key::getHash).containsOnly(keys.getFirst().getHash());
     for (int version = 0; version < 9; version++) {
       writeRecord(store, keys.get(2 - version % 3), version + 1, createVersion(version));
@@ -146,14 +153,6 @@ class WriteBufferTest {
       assertThat(scannedKeys).isEqualTo(keys);
       store.writeCheckpoint();
     }
-  }
-
-  /** XXH3 multiplies bytes 8 to 15 by zero if bytes 0 to 7 equal those of its default secret. */
-  private static Key createCollidingKey(int number) {
-    byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
-    bytes[8] = (byte) number;
-    System.arraycopy(new byte[] {'{', 'a', '}'}, 0, bytes, 20, 3);
-    return new Key(bytes);
   }
 
   /** Each version appends a byte, so a patch that is applied twice gives a wrong record. */
@@ -171,21 +170,24 @@ class WriteBufferTest {
     while (!backgroundTasks.isEmpty()) {
       backgroundTasks.remove().run();
     }
-    var restarted = new MemoryEngine(engine.getDurableImage(), 1, Runnable::run);
-    return restarted.getValue(Family.METADATA, new RowKeys(partition).encodeKey(KEY)) != null;
+    var restarted = new MemoryEngine(engines.get(partition).getDurableImage(), 1, Runnable::run);
+    return restarted.getValue(Family.METADATA, RowKeys.encodeKey(KEY)) != null;
+  }
+
+  private MemoryEngine createEngine() {
+    return new MemoryEngine(MemoryEngine.Image.EMPTY, 1, backgroundTasks::add);
   }
 
   private EnginePartitionStore openPartition(int partition) {
     Engine observedEngine =
         TestStores.observeEngine(
-            engine,
+            engines.get(partition),
             (methodName, arguments) -> {
               if (methodName.equals("writeBatch")) {
                 ((List<?>) arguments[0]).forEach(item -> writtenMutations.add((Mutation) item));
                 afterEngineWrite.run();
               }
             });
-    return new EnginePartitionStore(
-        observedEngine, new RowKeys(partition), new RecordCache(0), scheduler);
+    return new EnginePartitionStore(observedEngine, partition, new RecordCache(0), scheduler);
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Accesses a table that has at most one row per key, in the order of the keys, so that a slot group
- * is one range. A row key is a zero byte, the key's big-endian hash and its bytes.
+ * is one range. A row key is a zero byte, the key's big-endian hash and the encoded key.
  */
 final class HashOrderedRows {
   private static final int KEY_OFFSET = 1 + Long.BYTES;
@@ -22,7 +22,7 @@ final class HashOrderedRows {
   private HashOrderedRows() {}
 
   static byte[] encodeRowKey(Key key) {
-    return startRowKey(key.getHash(), key.getBytes().length).writeBytes(key.getBytes()).getBuffer();
+    return key.writeEncoding(startRowKey(key.getHash(), key.getEncodedLength())).getBuffer();
   }
 
   static HashRange getGroupHashes(int group) {
@@ -40,7 +40,7 @@ final class HashOrderedRows {
         table,
         previousKey == null ? encodeFirstRowKey(range.first()) : encodeSuccessor(previousKey),
         (rowKey, value) -> {
-          Key key = new Key(Arrays.copyOfRange(rowKey, KEY_OFFSET, rowKey.length));
+          Key key = Key.decodeKey(rowKey, KEY_OFFSET, rowKey.length);
           return range.containsHash(key.getHash()) && visitor.test(key, value);
         });
   }
@@ -65,7 +65,7 @@ final class HashOrderedRows {
   }
 
   private static byte[] encodeSuccessor(Key key) {
-    return Arrays.copyOf(encodeRowKey(key), KEY_OFFSET + key.getBytes().length + 1);
+    return Arrays.copyOf(encodeRowKey(key), KEY_OFFSET + key.getEncodedLength() + 1);
   }
 
   private static byte[] encodeFirstRowKey(long hash) {

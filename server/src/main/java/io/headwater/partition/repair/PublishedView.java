@@ -112,8 +112,8 @@ public final class PublishedView implements PartitionView {
 
   @Override
   public void scanTombstones(
-      Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor) {
-    snapshot.scanTombstones(firstVersion, firstKey, visitor);
+      Version firstVersion, @Nullable Key previousKey, BiPredicate<Key, KeyMetadata> visitor) {
+    snapshot.scanTombstones(firstVersion, previousKey, visitor);
   }
 
   @Override

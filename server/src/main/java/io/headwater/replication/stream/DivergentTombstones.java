@@ -10,11 +10,11 @@ import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.storage.PartitionView;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes fullsync replace the tombstones of a sink that are outside its source's history. Tombstones
@@ -85,16 +85,16 @@ public final class DivergentTombstones {
             .reduce(position.epoch(), Math::max);
     if (commonPosition.epoch() < endEpoch) {
       pending = true;
-      batches.runAfterCommit(() -> readPage(commonPosition.getNext(), new byte[0], endEpoch));
+      batches.runAfterCommit(() -> readPage(commonPosition.getNext(), null, endEpoch));
       batches.requireEntry();
       batches.commitBatch();
     }
   }
 
-  private void readPage(Version firstVersion, byte[] firstKey, long endEpoch) {
+  private void readPage(Version firstVersion, @Nullable Key previousKey, long endEpoch) {
     scope.readInBackground(
         0,
-        view -> findTombstones(view, firstVersion, firstKey, endEpoch),
+        view -> findTombstones(view, firstVersion, previousKey, endEpoch),
         page -> {
           if (page.isEmpty()) {
             pending = false;
@@ -104,22 +104,21 @@ public final class DivergentTombstones {
           context.getPendingState().prefetchKeys(List.copyOf(page.keySet()));
           page.forEach(this::writePlaceholder);
           Version lastVersion = page.lastEntry().getValue().version();
-          byte[] lastKey = page.lastEntry().getKey().getBytes();
-          byte[] nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
-          batches.runAfterCommit(() -> readPage(lastVersion, nextKey, endEpoch));
+          Key lastKey = page.lastEntry().getKey();
+          batches.runAfterCommit(() -> readPage(lastVersion, lastKey, endEpoch));
           batches.commitBatch();
         });
   }
 
   /** All partitions do this at once, so a page's entry stays within the partition's heap share. */
   private SequencedMap<Key, KeyMetadata> findTombstones(
-      PartitionView view, Version firstVersion, byte[] firstKey, long endEpoch) {
+      PartitionView view, Version firstVersion, @Nullable Key previousKey, long endEpoch) {
     SequencedMap<Key, KeyMetadata> page = new LinkedHashMap<>();
     long maxBytes = Math.min(MAX_PAGE_HEAP_BYTES, scope.getHeapShareBytes());
     long[] heapBytes = {0};
     view.scanTombstones(
         firstVersion,
-        firstKey,
+        previousKey,
         (key, metadata) -> {
           if (metadata.version().epoch() >= endEpoch) {
             return false;

@@ -11,7 +11,6 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -23,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
  *
  * <pre>
- * 8 bytes  index key: the key's hash combined with the owner
+ * 8 bytes  index key: the key's lookup hash combined with the owner
  * 4 each   entry size, flags, key length, metadata length, record length
- * rest     key, metadata, record, slack
+ * rest     encoded key, metadata, record, slack
  * </pre>
  */
 public final class CacheShard {
@@ -163,7 +162,7 @@ public final class CacheShard {
   }
 
   private void writeEntry(int owner, Key key, byte[] metadata, byte[] record) {
-    byte[] keyBytes = key.getBytes();
+    byte[] keyBytes = key.encodeKey();
     int usedBytes = HEADER_BYTES + keyBytes.length + metadata.length + record.length;
 
     long indexKey = computeIndexKey(owner, key);
@@ -195,16 +194,17 @@ public final class CacheShard {
 
   /** Equal keys of different owners differ in this value, so the owner need not be stored. */
   private static long computeIndexKey(int owner, Key key) {
-    return key.getHash() + owner;
+    return key.getLookupHash() + owner;
   }
 
   private int findEntry(int owner, Key key, int typeFlags) {
     int offset = offsets.get(computeIndexKey(owner, key));
     int flags = offset == ABSENT ? 0 : getField(offset, FLAGS_OFFSET);
-    if ((flags & typeFlags) == 0
-        || !Arrays.equals(
-            key.getBytes(),
-            copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET)))) {
+    if ((flags & typeFlags) == 0) {
+      return ABSENT;
+    }
+    byte[] keyBytes = copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET));
+    if (!key.matchesEncoding(keyBytes, 0, keyBytes.length)) {
       return ABSENT;
     }
     ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags | REFERENCED_FLAG);

@@ -1,5 +1,7 @@
 package io.headwater.storage.rocks;
 
+import static io.headwater.binary.ByteWriter.getSizedLength;
+
 import io.headwater.binary.ByteWriter;
 import io.headwater.storage.Mutation;
 import java.util.List;
@@ -54,10 +56,5 @@ final class RocksBatchEncoder {
       }
     }
     return writer.getBuffer();
-  }
-
-  private static int getSizedLength(byte[] bytes) {
-    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(bytes.length | 1);
-    return Math.ceilDiv(bitCount, 7) + bytes.length;
   }
 }

@@ -324,15 +324,6 @@ final class RocksDatabase implements Snapshot {
         .toList();
   }
 
-  /** Deletes the files below level 0 that hold only keys below {@code endKey}. */
-  void deleteFilesBefore(Family family, byte[] endKey) {
-    callDatabase(
-        () -> {
-          database.deleteFilesInRanges(getHandle(family), List.of(new byte[1], endKey), false);
-          return true;
-        });
-  }
-
   /** Ends flushes and compactions permanently; a waiting {@link #flushMemtables} then fails. */
   void stopBackgroundWork(boolean waitForJobs) {
     callDatabase(

@@ -10,7 +10,6 @@ import io.headwater.storage.EngineProvider;
 import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.NodeStore;
-import io.headwater.storage.RowKeys;
 import io.headwater.storage.StoreStatus;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -119,14 +118,11 @@ public final class RocksEngineProvider implements EngineProvider {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      var migration = new RocksMigration(provider, store::openPartition);
-      migration.copyPartitionEarly(metadataGroupId);
       provider.replicated = isReplicated.test(store);
       List<Integer> groupIds = new ArrayList<>(RocksFiles.listNumbers(config.directory));
       groupIds.removeAll(provider.engines.keySet());
       runInParallel(
           groupIds, groupId -> provider.engines.put(groupId, provider.createEngine(groupId)));
-      migration.migrateStore();
       return store;
     } catch (RuntimeException exception) {
       store.close();
@@ -233,8 +229,7 @@ public final class RocksEngineProvider implements EngineProvider {
     try {
       new CompactionPools(config.coreCount).resizePools();
       database.checkFamilyIds();
-      RocksRedoLog.checkFormatVersion(
-          database, directory.equals(config.directory) ? 1 : RowKeys.FORMAT_VERSION);
+      RocksRedoLog.checkFormatVersion(database);
       return database;
     } catch (RuntimeException exception) {
       database.close();

@@ -48,7 +48,7 @@ public abstract class RocksFileExporter implements Exporter {
     }
   }
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private final int maxPartBytes;
   private final Set<Long> importedFingerprints = new HashSet<>();

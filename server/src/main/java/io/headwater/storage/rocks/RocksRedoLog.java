@@ -2,9 +2,11 @@ package io.headwater.storage.rocks;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.RowKeys;
+import io.headwater.storage.Section;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,12 +18,16 @@ import org.rocksdb.WriteBatch;
  * The batches of one {@link RocksEngine} that are not known to be durable, outside the Java heap. A
  * database that has failed cannot be resumed, so these restore its memtables in a new one.
  *
- * <p>Each batch also writes the row {@link #FORMAT_KEY}: the format version and a random 8-byte
- * batch identifier, which shows how many of the batches a database has. Not thread-safe.
+ * <p>Each batch also writes the row {@link #FORMAT_KEY}: the format version; a random 8-byte batch
+ * identifier, which shows how many of the batches a database has; and a varint with the highest
+ * {@code cluster_version} that its rows need. Not thread-safe.
  */
 final class RocksRedoLog {
   /** In the STATE family, above all other rows. */
-  static final byte[] FORMAT_KEY = {(byte) 0xFF, (byte) 0xFF};
+  static final byte[] FORMAT_KEY = Section.FORMAT.getStartKey();
+
+  /** No row of this release needs a higher {@code cluster_version}. */
+  private static final int CLUSTER_VERSION = 1;
 
   /** An encoded batch. */
   record Batch(byte[] formatRow, WriteBatch nativeBatch, long byteCount) {}
@@ -39,9 +45,10 @@ final class RocksRedoLog {
 
   static Batch encodeBatch(List<Mutation> mutations) {
     byte[] formatRow =
-        new ByteWriter(1 + Long.BYTES)
+        new ByteWriter(2 + Long.BYTES)
             .writeByte(RowKeys.FORMAT_VERSION)
             .writeLong(ThreadLocalRandom.current().nextLong())
+            .writeVarint(CLUSTER_VERSION)
             .getBuffer();
     List<Mutation> allMutations = new ArrayList<>(mutations.size() + 1);
     allMutations.addAll(mutations);
@@ -53,16 +60,20 @@ final class RocksRedoLog {
         encoded.length + (long) MUTATION_OVERHEAD_BYTES * allMutations.size());
   }
 
-  /**
-   * Throws {@link io.headwater.binary.MalformedDataException} if the version of {@code database} is
-   * unknown.
-   */
-  static void checkFormatVersion(RocksDatabase database, int minVersion) {
+  /** Throws {@link MalformedDataException} if the version of {@code database} is unknown. */
+  static void checkFormatVersion(RocksDatabase database) {
     byte[] formatRow = database.getValue(Family.STATE, FORMAT_KEY);
     if (formatRow != null) {
-      new ByteReader(formatRow)
-          .readFormatVersion(
-              "the store in " + database.getDirectory(), minVersion, RowKeys.FORMAT_VERSION);
+      var reader = new ByteReader(formatRow);
+      String storeName = "the store in " + database.getDirectory();
+      reader.readFormatVersion(storeName, RowKeys.FORMAT_VERSION);
+      reader.skipBytes(Long.BYTES);
+      long clusterVersion = reader.readVarint();
+      if (clusterVersion > CLUSTER_VERSION) {
+        throw new MalformedDataException(
+            "%s needs cluster_version=%d; this release supports at most %d"
+                .formatted(storeName, clusterVersion, CLUSTER_VERSION));
+      }
     }
   }
 

@@ -41,8 +41,7 @@ import org.rocksdb.RocksDBException;
 @Timeout(120)
 class CompactionBacklogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final List<Family> LEVELED_FAMILIES =
-      List.of(Family.STATE, Family.INDEXES, Family.QUEUE);
+  private static final List<Family> LEVELED_FAMILIES = List.of(Family.STATE);
 
   @TempDir Path directory;
 

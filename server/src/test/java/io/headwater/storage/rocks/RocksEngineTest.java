@@ -275,8 +275,7 @@ class RocksEngineTest {
     RocksDatabase database = TestStores.getDatabase(engines, 0);
     database
         .getNativeDatabase()
-        .compactRange(
-            database.getHandle(Family.RECORDS), new byte[1], new RowKeys(0).getPartitionEnd());
+        .compactRange(database.getHandle(Family.RECORDS), new byte[1], RowKeys.getPartitionEnd());
     await().atMost(TIMEOUT).until(() -> database.getFileBytes() < 2 << 20);
     snapshots.forEach(PartitionSnapshot::close);
   }

@@ -21,7 +21,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -38,6 +40,14 @@ public final class TestStores {
   public static final byte[] HEADER = {1};
 
   private TestStores() {}
+
+  /** XXH3 multiplies bytes 8 to 15 by zero if bytes 0 to 7 equal those of its default secret. */
+  public static Key createCollidingKey(int number) {
+    byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
+    bytes[8] = (byte) number;
+    System.arraycopy(new byte[] {'{', 'a', '}'}, 0, bytes, 20, 3);
+    return new Key(bytes);
+  }
 
   public static Key createKey(int index) {
     return new Key(("key:" + index).getBytes(UTF_8));
