@@ -100,6 +100,7 @@ final class FullDiskTest {
         storeDirectory, fillerFile, KEY_COUNT + 4, /* expectsDiskFull= */ true);
     verifyFailedImportFreesItsSpace(storeDirectory, fillerFile);
     verifyImportIsCompactedWhenSpaceIsLow(storeDirectory, fillerFile);
+    verifyRecoveryAfterACompactionFillsTheDisk(storeDirectory, fillerFile);
     assertThat(fatalError).isNotDone();
   }
 
@@ -167,6 +168,30 @@ final class FullDiskTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> engines.openEngine(2).getFileBytes() < 2 << 20);
       Files.delete(fillerFile);
+    }
+  }
+
+  private static void verifyRecoveryAfterACompactionFillsTheDisk(
+      Path storeDirectory, Path fillerFile) throws Exception {
+    int keyCount = 2000;
+    EngineProvider engines = TestStores.openEngines(storeDirectory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(3);
+      TestStores.writeRecords(store, keyCount + 1, PAYLOAD_BYTES);
+      writeRecord(store, createKey(keyCount), keyCount + 2, null);
+      waitForFlush(store);
+      long freeBytes = storeDirectory.toFile().getUsableSpace();
+      Files.write(fillerFile, new byte[(int) freeBytes - keyCount * PAYLOAD_BYTES / 2]);
+
+      engines.openEngine(3).requestCompaction();
+      await().atMost(Duration.ofMinutes(1)).until(() -> nodeStore.getStatus().diskFull());
+      verifyRecords(store, keyCount);
+
+      Files.delete(fillerFile);
+      writeRecord(store, createKey(0), keyCount + 3, createRecord(0, PAYLOAD_BYTES));
+      waitForFlush(store);
+      verifyRecords(store, keyCount);
+      assertThat(store.getRecord(createKey(keyCount))).isNull();
     }
   }
 

@@ -5,7 +5,6 @@ import io.headwater.storage.Engine.Snapshot;
 import io.headwater.storage.Family;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +14,6 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
@@ -39,7 +37,7 @@ final class RocksDatabase implements Snapshot {
     }
   }
 
-  private interface NativeCall<T extends @Nullable Object> {
+  interface NativeCall<T extends @Nullable Object> {
     T runCall() throws RocksDBException;
   }
 
@@ -64,10 +62,8 @@ final class RocksDatabase implements Snapshot {
   private final StampedLock closeLock = new StampedLock();
 
   private final Set<NativeResource> openResources = ConcurrentHashMap.newKeySet();
-  private final RocksSpaceReclaimer spaceReclaimer = new RocksSpaceReclaimer();
+  private final DatabaseCompactor compactor;
   private boolean closed;
-  private long backlogVersion = -1;
-  private CompactionBacklog backlog = CompactionBacklog.NONE;
   private volatile int maxOpenFiles;
   private volatile @Nullable String damage;
 
@@ -81,7 +77,8 @@ final class RocksDatabase implements Snapshot {
       Path directory,
       RocksOptions sharedOptions,
       RocksOptions.Mode mode,
-      ParallelReader parallelReader) {
+      ParallelReader parallelReader,
+      CompactionScheduler compactionScheduler) {
     this.directory = directory;
     this.mode = mode;
     readOnly = mode == RocksOptions.Mode.READ_ONLY;
@@ -98,6 +95,7 @@ final class RocksDatabase implements Snapshot {
       closeOptions();
       throw RocksErrors.translateException(directory, exception);
     }
+    compactor = new DatabaseCompactor(this, sharedOptions.createPolicies(), compactionScheduler);
   }
 
   /** Throws unless each family has the identifier that {@link RocksBatchEncoder} assumes. */
@@ -140,55 +138,13 @@ final class RocksDatabase implements Snapshot {
     return callDatabase(() -> options.fileManager().getTotalSize());
   }
 
-  /** Reads no file. One thread calls this. */
-  CompactionBacklog measureBacklog() {
-    long version = getPropertySum("rocksdb.current-super-version-number");
-    if (version != backlogVersion) {
-      CompactionBacklog measured = CompactionBacklog.NONE;
-      for (Family family : Family.values()) {
-        measured = measured.combineWith(callDatabase(() -> measureBacklog(family)));
-      }
-      backlog = measured;
-      backlogVersion = version;
-    }
-    return backlog;
+  DatabaseCompactor getCompactor() {
+    return compactor;
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  private CompactionBacklog measureBacklog(Family family) throws RocksDBException {
-    ColumnFamilyHandle handle = getHandle(family);
-    return CompactionBacklog.measureFamily(
-        family,
-        database.getColumnFamilyMetaData(handle),
-        options.families().get(family.ordinal()).getOptions().level0FileNumCompactionTrigger(),
-        database.getLongProperty(handle, "rocksdb.estimate-pending-compaction-bytes"));
-  }
-
-  /** Returns whether RocksDB compacts this database by itself. */
+  /** Returns whether this database was opened with compactions. */
   boolean isCompacting() {
     return mode == RocksOptions.Mode.NORMAL;
-  }
-
-  /** Returns the leveled families whose files an earlier release has left in the last level. */
-  List<Family> findFamiliesWithDynamicLevels() {
-    String property = "rocksdb.num-files-at-level" + RocksOptions.LAST_LEVEL;
-    return Arrays.stream(Family.values())
-        .filter(family -> !RocksOptions.isUniversal(family))
-        .filter(
-            family ->
-                !callDatabase(() -> database.getProperty(getHandle(family), property)).equals("0"))
-        .toList();
-  }
-
-  /** Moves {@code family} to the first level that can hold it. Waits for all running jobs. */
-  void refitLevels(Family family) {
-    callDatabase(
-        () -> {
-          try (var refit = new CompactRangeOptions().setChangeLevel(true)) {
-            database.compactRange(getHandle(family), null, null, refit);
-          }
-          return true;
-        });
   }
 
   @Override
@@ -259,6 +215,7 @@ final class RocksDatabase implements Snapshot {
           options.updateDeletionRate();
           return true;
         });
+    compactor.checkFiles();
   }
 
   /**
@@ -266,33 +223,16 @@ final class RocksDatabase implements Snapshot {
    * this: it does not know the error reason of a flush without a write-ahead log.
    */
   void checkBackgroundWork() {
+    RuntimeException compactionFailure = compactor.getFailure();
+    if (compactionFailure != null) {
+      throw compactionFailure;
+    }
     if (getPropertySum("rocksdb.background-errors") > 0) {
       try (WriteBatch emptyBatch = new WriteBatch()) {
         tryWrite(emptyBatch);
       }
       // Only a lack of space leaves the database writable.
       throw RocksErrors.createNoSpaceException(directory);
-    }
-  }
-
-  /** See {@link RocksSpaceReclaimer#requestCompaction}. */
-  void requestCompaction() {
-    spaceReclaimer.requestCompaction(callDatabase(database::getLatestSequenceNumber));
-  }
-
-  /** See {@link RocksSpaceReclaimer#compactIfRequested}. */
-  boolean compactIfRequested() {
-    return callDatabase(() -> spaceReclaimer.compactIfRequested(database, handles));
-  }
-
-  /** See {@link RocksSpaceReclaimer}. */
-  void reclaimSpace() {
-    for (Family family : List.of(Family.RECORDS, Family.METADATA)) {
-      callDatabase(
-          () -> {
-            spaceReclaimer.compactIfSparse(database, family, getHandle(family));
-            return true;
-          });
     }
   }
 
@@ -326,6 +266,7 @@ final class RocksDatabase implements Snapshot {
 
   /** Ends flushes and compactions permanently; a waiting {@link #flushMemtables} then fails. */
   void stopBackgroundWork(boolean waitForJobs) {
+    compactor.stopJobs();
     callDatabase(
         () -> {
           database.cancelAllBackgroundWork(waitForJobs);
@@ -333,16 +274,29 @@ final class RocksDatabase implements Snapshot {
         });
   }
 
-  /** Closes the database unless it has an open snapshot or cursor; returns whether it is closed. */
+  /**
+   * Ends all compactions, and closes the database unless it has an open snapshot or cursor. Returns
+   * whether it is closed.
+   */
   boolean closeIfUnused() {
+    cancelJobs();
     return openResources.isEmpty() && closeDatabase(false);
   }
 
   /** Discards unflushed writes. Later calls, on cursors and snapshots too, throw an exception. */
   @Override
   public void close() {
-    spaceReclaimer.cancelCompactions();
+    cancelJobs();
     closeDatabase(true);
+  }
+
+  /** A running job holds {@link #closeLock}. */
+  private void cancelJobs() {
+    try {
+      stopBackgroundWork(false);
+    } catch (ClosedException exception) {
+      // No job is left.
+    }
   }
 
   private boolean closeDatabase(boolean releaseResources) {
@@ -365,11 +319,11 @@ final class RocksDatabase implements Snapshot {
     readOptions.close();
     uncachedReadOptions.close();
     writeOptions.close();
-    spaceReclaimer.close();
     options.close();
   }
 
-  private <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
+  /** Runs {@code call} unless the database is closed, and translates its exception. */
+  <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
     long stamp = closeLock.readLock();
     try {
       if (closed) {

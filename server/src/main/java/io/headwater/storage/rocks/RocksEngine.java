@@ -190,7 +190,8 @@ final class RocksEngine implements Engine {
 
   /** Adapts the throttle to the current backlog, and returns that. One thread calls this. */
   CompactionBacklog updateThrottle() {
-    CompactionBacklog backlog = readDatabase(RocksDatabase::measureBacklog, CompactionBacklog.NONE);
+    CompactionBacklog backlog =
+        readDatabase(current -> current.getCompactor().measureBacklog(), CompactionBacklog.NONE);
     // Without compactions, slower writes would not shorten the backlog.
     throttle.setPressure(readDatabase(RocksDatabase::isCompacting, false) ? backlog.pressure() : 0);
     return backlog;
@@ -224,7 +225,7 @@ final class RocksEngine implements Engine {
     var _ =
         readDatabase(
             current -> {
-              current.requestCompaction();
+              current.getCompactor().requestCompaction();
               return true;
             },
             false);
@@ -322,6 +323,9 @@ final class RocksEngine implements Engine {
 
   /** Imported files include the sender's overwritten rows, whose space later imports may need. */
   void compactImport() {
+    if (readDatabase(current -> current.getCompactor().hasCompletedRequest(), false)) {
+      uncompactedImport = false;
+    }
     if (uncompactedImport) {
       requestCompaction();
     }
@@ -356,23 +360,6 @@ final class RocksEngine implements Engine {
         }
       } catch (RocksDatabase.ClosedException exception) {
         // The database was replaced meanwhile.
-      }
-    }
-  }
-
-  /** See {@link RocksSpaceReclaimer}. */
-  void reclaimSpace() {
-    RocksDatabase current = database;
-    if (current != null && failure == null && getDamage() == null) {
-      try {
-        if (current.compactIfRequested()) {
-          uncompactedImport = false;
-        }
-        current.reclaimSpace();
-      } catch (UncheckedIOException
-          | DamagedDataException
-          | RocksDatabase.ClosedException exception) {
-        // The compaction was canceled, or checkBackgroundWork finds its failure.
       }
     }
   }

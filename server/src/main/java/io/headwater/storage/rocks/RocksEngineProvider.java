@@ -7,7 +7,6 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.EngineProvider;
-import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.StoreStatus;
@@ -59,7 +58,6 @@ public final class RocksEngineProvider implements EngineProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngineProvider.class);
 
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
-  private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(1);
   private static final Duration MAX_RETRY_INTERVAL = Duration.ofMillis(32);
 
@@ -72,11 +70,13 @@ public final class RocksEngineProvider implements EngineProvider {
   private final ParallelReader parallelReader = new ParallelReader();
   private final Map<Integer, RocksEngine> engines = new ConcurrentHashMap<>();
   private final ScheduledExecutorService flushExecutor =
-      createExecutor("storage-flush-", CompactionPools.FLUSH_THREAD_COUNT);
+      createExecutor("storage-flush-", RocksOptions.FLUSH_THREAD_COUNT);
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
-  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 3);
+  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 2);
   private final ExecutorService importExecutor = createExecutor("storage-import-", 1);
+  private final ExecutorService compactionExecutor;
+  private final CompactionScheduler compactionScheduler;
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
@@ -95,14 +95,16 @@ public final class RocksEngineProvider implements EngineProvider {
           DurableFiles.createDirectories(config.directory);
           RocksFiles.loadLibrary(config.directory);
         });
-    new CompactionPools(config.coreCount).resizePools();
-    options = new RocksOptions(budget, config.replicaCount, adjuster);
+    int maxJobCount = adjuster.getMaxJobCount(config.coreCount);
+    options = new RocksOptions(budget, config.replicaCount, maxJobCount, adjuster);
+    compactionExecutor = createExecutor("storage-compaction-", maxJobCount);
+    compactionScheduler =
+        new CompactionScheduler(maxJobCount, job -> compactionExecutor.execute(() -> runTask(job)));
     status = new StoreStatus(null, false, false, 0, 0, 0, 0, options.getMaxReplicaCount());
     scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
     scheduleRepeatedly(MONITOR_INTERVAL, this::divideDescriptors);
     scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
     scheduleRepeatedly(MONITOR_INTERVAL, () -> options.getWriteRate().adjustRate(MONITOR_INTERVAL));
-    scheduleRepeatedly(RECLAIM_INTERVAL, () -> engines.values().forEach(RocksEngine::reclaimSpace));
   }
 
   /**
@@ -174,8 +176,10 @@ public final class RocksEngineProvider implements EngineProvider {
   @Override
   public synchronized void close() {
     if (!closed) {
+      compactionScheduler.stopScheduling();
       runInParallel(List.copyOf(engines.values()), RocksEngine::close);
       closed = true;
+      compactionExecutor.close();
       checkpointExecutor.close();
       importExecutor.close();
       flushExecutor.shutdownNow();
@@ -208,28 +212,13 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   RocksDatabase openDatabase(Path directory, RocksOptions.Mode mode) {
-    RocksDatabase database = openCheckedDatabase(directory, mode);
-    List<Family> families =
-        database.isCompacting() ? database.findFamiliesWithDynamicLevels() : List.of();
-    if (families.isEmpty()) {
-      return database;
-    }
-    // No compaction would reach those files again, so their deleted rows would never be dropped.
-    database.close();
-    try (RocksDatabase idle = openCheckedDatabase(directory, RocksOptions.Mode.NO_COMPACTION)) {
-      families.forEach(idle::refitLevels);
-    } catch (UncheckedIOException | DamagedDataException exception) {
-      LOGGER.warn("Cannot refit the levels before the next start: {}", exception.getMessage());
-    }
-    return openCheckedDatabase(directory, mode);
-  }
-
-  private RocksDatabase openCheckedDatabase(Path directory, RocksOptions.Mode mode) {
-    var database = new RocksDatabase(directory, options, mode, parallelReader);
+    var database = new RocksDatabase(directory, options, mode, parallelReader, compactionScheduler);
     try {
-      new CompactionPools(config.coreCount).resizePools();
       database.checkFamilyIds();
       RocksRedoLog.checkFormatVersion(database);
+      if (database.isCompacting()) {
+        database.getCompactor().startJobs();
+      }
       return database;
     } catch (RuntimeException exception) {
       database.close();

@@ -18,7 +18,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
@@ -27,13 +26,16 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * RocksDB's settings, and the native objects that a node's databases share. The measurements that
- * chose them are in journal/storage-layout.md, journal/write-back.md and journal/storage-unit.md.
+ * chose them are in journal/storage-layout.md, journal/write-back.md, journal/storage-unit.md and
+ * journal/tiered-compaction.md.
  */
 final class RocksOptions implements AutoCloseable {
   /** Lets a benchmark or a test depart from the settings. */
@@ -44,10 +46,19 @@ final class RocksOptions implements AutoCloseable {
       return DescriptorBudget.readProcessLimit();
     }
 
+    /** With 0, the tiered families are never compacted. */
+    default int getMaxJobCount(int coreCount) {
+      return CompactionScheduler.computeThreadCount(coreCount);
+    }
+
     default void adjustDatabase(DBOptions options) {}
 
     default void adjustFamily(
         Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {}
+
+    default CompactionPolicy adjustPolicy(Family family, CompactionPolicy policy) {
+      return policy;
+    }
   }
 
   /** How a database is opened. */
@@ -92,8 +103,11 @@ final class RocksOptions implements AutoCloseable {
   /** Table files are also the format of replica transfers and backups. */
   static final int TABLE_FORMAT_VERSION = 7;
 
-  /** The last level of the universal families, and of all families in earlier releases. */
-  static final int LAST_LEVEL = 6;
+  /** A small flush mostly waits for its syncs. */
+  static final int FLUSH_THREAD_COUNT = 4;
+
+  /** See {@link CompactionPolicy#level0ByteLimit}. */
+  static final long LEVEL0_BYTE_LIMIT = 256L << 20;
 
   private static final long GRADUAL_DELETION_MIN_BYTES = 32L << 20;
 
@@ -111,7 +125,7 @@ final class RocksOptions implements AutoCloseable {
 
   /**
    * While deleted files exceed this share of all files, themselves included, further files are
-   * removed at once. It leaves room for the input of one full compaction.
+   * removed at once. It leaves room for the input of a small family's full merge.
    */
   private static final double MAX_TRASH_RATIO = 0.6;
 
@@ -124,9 +138,6 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
-  /** The size ratio at which a database is fully compacted varies by this share. */
-  private static final double SPACE_RATIO_VARIATION = 0.25;
-
   private static final int UNLIMITED_RUN_COUNT = 1 << 20;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -134,6 +145,7 @@ final class RocksOptions implements AutoCloseable {
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
   private final int replicaCount;
+  private final Adjuster adjuster;
   private final DescriptorBudget descriptorBudget;
   private final int maxOpenFiles;
   private final Cache cache;
@@ -141,8 +153,10 @@ final class RocksOptions implements AutoCloseable {
   private final DBOptions databaseOptions;
   private final Map<Family, ColumnFamilyOptions> familyOptions = new EnumMap<>(Family.class);
 
+  /** {@code maxJobCount} is that of the node's {@link CompactionScheduler}. */
   @SuppressWarnings("deprecation") // The limit on all jobs would also raise that on flushes.
-  RocksOptions(MemoryBudget budget, int replicaCount, Adjuster adjuster) {
+  RocksOptions(MemoryBudget budget, int replicaCount, int maxJobCount, Adjuster adjuster) {
+    this.adjuster = adjuster;
     this.budget = budget;
     this.replicaCount = replicaCount;
     descriptorBudget = adjuster.getDescriptorBudget();
@@ -172,7 +186,9 @@ final class RocksOptions implements AutoCloseable {
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
             .setMaxBackgroundFlushes(1)
-            .setMaxBackgroundCompactions(CompactionPools.MAX_JOBS_PER_DATABASE)
+            // The scheduler's jobs count toward this limit, and must leave one for STATE. Opening a
+            // database grows the process's pool for STATE to the same size.
+            .setMaxBackgroundCompactions(maxJobCount + 1)
             .setEnableWriteThreadAdaptiveYield(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setAllowFAllocate(false)
@@ -182,23 +198,41 @@ final class RocksOptions implements AutoCloseable {
             .setMaxManifestFileSize(4 << 20)
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
+    Env.getDefault().setBackgroundThreads(FLUSH_THREAD_COUNT, Priority.HIGH);
     adjuster.adjustDatabase(databaseOptions);
     for (Family family : Family.values()) {
-      familyOptions.put(family, createFamilyOptions(family, adjuster));
+      familyOptions.put(family, createFamilyOptions(family));
     }
   }
 
-  /** Returns whether {@code family} has universal compaction; the other ones are leveled. */
-  static boolean isUniversal(Family family) {
-    return family == Family.METADATA || family == Family.RECORDS;
+  /** The oldest run of the records has most of a store's bytes. */
+  static CompressionType getCompression(Family family, boolean bottommost) {
+    return family == Family.RECORDS && bottommost
+        ? CompressionType.ZSTD_COMPRESSION
+        : CompressionType.LZ4_COMPRESSION;
   }
 
-  /**
-   * Returns the number of sorted runs at which {@link WriteThrottle} starts. A long compaction
-   * holds the runs that triggered it while as many new ones collect, twice over for a long merge.
-   */
-  static int getThrottleRunCount(Family family) {
-    return family == Family.RECORDS ? 60 : 36;
+  /** Returns the policies of the tiered families of one database, each with a seed of its own. */
+  Map<Family, CompactionPolicy> createPolicies() {
+    // Only a cache miss of an existing key probes the runs of the records, so they may have more.
+    return Map.of(
+        Family.METADATA, createPolicy(Family.METADATA, 10, 5, 1),
+        Family.RECORDS, createPolicy(Family.RECORDS, 16, 6, 0.5));
+  }
+
+  private CompactionPolicy createPolicy(
+      Family family, int level0RunLimit, int groupRunLimit, double meanSpaceRatio) {
+    // A lookup probes the runs in order. If level 0 of both families exceeded the table cache, it
+    // would reopen each file (journal/storage-unit.md).
+    int openRunLimit = maxOpenFiles < 0 ? level0RunLimit : (maxOpenFiles - RESERVED_OPEN_FILES) / 2;
+    return adjuster.adjustPolicy(
+        family,
+        new CompactionPolicy(
+            Math.min(level0RunLimit, openRunLimit),
+            groupRunLimit,
+            LEVEL0_BYTE_LIMIT,
+            meanSpaceRatio,
+            ThreadLocalRandom.current().nextLong()));
   }
 
   DatabaseOptions createDatabaseOptions(Mode mode) {
@@ -217,9 +251,6 @@ final class RocksOptions implements AutoCloseable {
 
   private ColumnFamilyDescriptor createDescriptor(Family family, Mode mode) {
     var options = new ColumnFamilyOptions(Objects.requireNonNull(familyOptions.get(family)));
-    if (isUniversal(family)) {
-      randomizeTriggers(family, options);
-    }
     if (mode != Mode.NORMAL) {
       options.setDisableAutoCompactions(true);
     }
@@ -257,7 +288,7 @@ final class RocksOptions implements AutoCloseable {
     return fileCount >= UNLIMITED_OPEN_FILES ? -1 : fileCount;
   }
 
-  private ColumnFamilyOptions createFamilyOptions(Family family, Adjuster adjuster) {
+  private ColumnFamilyOptions createFamilyOptions(Family family) {
     long memtableBytes = budget.getMemtableBytes();
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
@@ -266,6 +297,8 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)))
+            .setPartitionFilters(true)
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =
@@ -281,23 +314,19 @@ final class RocksOptions implements AutoCloseable {
             .setMaxBytesForLevelBase(
                 Math.clamp(8 * memtableBytes / replicaCount, MIN_BASE_LEVEL_BYTES, 256L << 20))
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
-    if (isUniversal(family)) {
-      table.setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)));
-      table.setPartitionFilters(true);
-      // A record row is read only if its metadata says that it exists.
-      options.setOptimizeFiltersForHits(family == Family.RECORDS);
-    } else {
-      // These families never reach their last level, so they never wait in the bottom pool.
-      options.setLevelCompactionDynamicLevelBytes(false).setNumLevels(LAST_LEVEL + 2);
-    }
-    if (family == Family.METADATA) {
-      useUniversalCompaction(options, 12, 20);
+    if (family != Family.STATE) {
+      options
+          // Only DatabaseCompactor moves these files. Dynamic levels would move them at an opening.
+          .setCompactionStyle(CompactionStyle.NONE)
+          .setDisableAutoCompactions(true)
+          .setLevelCompactionDynamicLevelBytes(false)
+          .setNumLevels(CompactionPicker.LEVEL_COUNT)
+          .setSstPartitionerFactory(addResource(new SstPartitionerFixedPrefixFactory(1)))
+          // A record row is read only if its metadata says that it exists.
+          .setOptimizeFiltersForHits(family == Family.RECORDS);
     }
     if (family == Family.RECORDS) {
-      // Only a cache miss of an existing key probes these runs, so more may wait for one merge.
-      useUniversalCompaction(options, 20, 50);
-      // The last level has most of the bytes.
-      options.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+      // For zstd. As a general option, this level would select a slower variant of LZ4.
       options.setBottommostCompressionOptions(
           addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
     }
@@ -309,52 +338,6 @@ final class RocksOptions implements AutoCloseable {
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
         .setTableFormatConfig(table);
-  }
-
-  /**
-   * Merges several sorted runs of similar size at once, which rewrites far less than leveling.
-   *
-   * @param preferredRunCount the number of sorted runs that starts a merge, if {@link
-   *     #maxOpenFiles} allows that many
-   * @param sizeRatioPercent by how much a run may exceed the sum of the newer ones in a merge
-   */
-  private void useUniversalCompaction(
-      ColumnFamilyOptions options, int preferredRunCount, int sizeRatioPercent) {
-    // A lookup probes the runs in order. If the runs of both universal families exceeded the table
-    // cache, it would reopen each file (journal/storage-unit.md).
-    int runCount =
-        maxOpenFiles < 0
-            ? preferredRunCount
-            : Math.min(preferredRunCount, (maxOpenFiles - RESERVED_OPEN_FILES) / 2);
-    options
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(runCount)
-        .setCompactionOptionsUniversal(
-            addResource(new CompactionOptionsUniversal())
-                .setMinMergeWidth(Math.max(2, runCount / 3))
-                .setSizeRatio(sizeRatioPercent));
-  }
-
-  /**
-   * Replicas get the same writes and partitions have equal sizes, so with equal triggers all of
-   * them would compact at the same time.
-   */
-  private static void randomizeTriggers(Family family, ColumnFamilyOptions options) {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    // The size of all newer runs, relative to the oldest, at which all are merged.
-    int spacePercent = family == Family.RECORDS ? 40 : 100;
-    double factor = 1 + random.nextDouble(-SPACE_RATIO_VARIATION, SPACE_RATIO_VARIATION);
-    CompactionOptionsUniversal shared = options.compactionOptionsUniversal();
-    try (var universal = new CompactionOptionsUniversal()) {
-      options
-          .setLevel0FileNumCompactionTrigger(
-              options.level0FileNumCompactionTrigger() + random.nextInt(-1, 2))
-          .setCompactionOptionsUniversal(
-              universal
-                  .setMinMergeWidth(shared.minMergeWidth())
-                  .setSizeRatio(shared.sizeRatio())
-                  .setMaxSizeAmplificationPercent((int) (spacePercent * factor)));
-    }
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

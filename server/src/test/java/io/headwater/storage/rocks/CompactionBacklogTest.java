@@ -18,22 +18,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.Env;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.Options;
-import org.rocksdb.Priority;
+import org.rocksdb.DBOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -41,77 +33,83 @@ import org.rocksdb.RocksDBException;
 @Timeout(120)
 class CompactionBacklogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final List<Family> LEVELED_FAMILIES = List.of(Family.STATE);
 
   @TempDir Path directory;
 
-  /** A compaction that occupies the only thread of the bottom pool until it is closed. */
-  private static final class FullCompaction implements AutoCloseable {
-    private final RateLimiter limiter = new RateLimiter(1000);
-    private final Options options =
-        new Options().setCreateIfMissing(true).setCompactionStyle(CompactionStyle.UNIVERSAL);
-    private final RocksDB database;
-    private final CompletableFuture<Void> completion;
-
-    FullCompaction(Path directory) throws RocksDBException {
-      try (RocksDB unlimited = RocksDB.open(options, directory.toString());
-          var flushOptions = new FlushOptions()) {
-        for (int seed = 0; seed < 2; seed++) {
-          unlimited.put(new byte[1], TestStores.createRecord(seed, 4 << 20));
-          unlimited.flush(flushOptions);
-        }
-      }
-      database = RocksDB.open(options.setRateLimiter(limiter), directory.toString());
-      long requestCount = limiter.getTotalRequests();
-      completion = CompletableFuture.runAsync(this::compactDatabase);
-      await().atMost(TIMEOUT).until(() -> limiter.getTotalRequests() > requestCount);
-    }
-
-    private void compactDatabase() {
-      try {
-        database.compactRange();
-      } catch (RocksDBException exception) {
-        throw new IllegalStateException(exception);
-      }
-    }
+  /** Limits all flushes and compactions, and can block the jobs that have started. */
+  private static final class BlockingAdjuster implements RocksOptions.Adjuster {
+    private final RateLimiter limiter = new RateLimiter(1L << 30);
 
     @Override
-    public void close() {
-      assertThat(completion).isNotDone();
-      limiter.setBytesPerSecond(1L << 30);
-      completion.join();
-      database.close();
-      options.close();
-      limiter.close();
+    public void adjustDatabase(DBOptions options) {
+      options.setRateLimiter(limiter);
     }
   }
 
   @Test
-  void mergesNewFilesWhileAFullCompactionOccupiesTheBottomPool() throws Exception {
-    try (RocksEngineProvider engines = TestStores.openEngines(directory.resolve("store"));
-        var _ = new FullCompaction(directory.resolve("other"))) {
+  void keepsEveryFamilyBelowTheThrottleWithoutAStall() throws Exception {
+    try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
       Engine engine = engines.openEngine(0);
       for (int index = 0; index < 130; index++) {
         flushRows(engine, index);
       }
 
       RocksDatabase database = TestStores.getDatabase(engines, 0);
-      await().atMost(TIMEOUT).until(() -> engines.getStatus().compactionPressure() < 1);
-      for (Family family : LEVELED_FAMILIES) {
-        await().atMost(TIMEOUT).until(() -> countFiles(database, family, 0) < 10);
-        assertThat(countFiles(database, family, 1)).as("level 1 of %s", family).isPositive();
+      for (Family family : Family.values()) {
+        await().atMost(TIMEOUT).until(() -> countFiles(database, family, 0) < 16);
       }
-      assertThat(Env.getDefault().getThreadPoolQueueLen(Priority.BOTTOM)).isBetween(1, 2);
+      await().atMost(TIMEOUT).until(() -> engines.getStatus().compactionPressure() < 0.5);
+      assertThat(engines.getStatus().writeStallSeconds()).isZero();
+    }
+  }
+
+  @Test
+  void closingCancelsARunningJob() throws Exception {
+    var adjuster = new BlockingAdjuster();
+    // At the lower rate, the job would take over 10 minutes.
+    int recordCount = 16_000;
+    try (var engines =
+        new RocksEngineProvider(TestStores.createConfig(directory, false), adjuster)) {
+      Engine engine = engines.openEngine(0);
+      for (int start = 0; start < recordCount; start += 2000) {
+        engine.writeBatch(
+            IntStream.range(start, start + 2000)
+                .<Mutation>mapToObj(
+                    index ->
+                        new Mutation.Put(
+                            Family.RECORDS,
+                            TestStores.createKey(index).getBytes(),
+                            TestStores.createRecord(index, 4000)))
+                .toList());
+        TestStores.waitForFlush(engine::flush);
+      }
+      long requestCount = adjuster.limiter.getTotalRequests();
+      adjuster.limiter.setBytesPerSecond(100_000);
+      engine.requestCompaction();
+      await().atMost(TIMEOUT).until(() -> adjuster.limiter.getTotalRequests() > requestCount);
+    }
+
+    try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
+      assertThat(engines.openEngine(0).getValue(Family.RECORDS, TestStores.createKey(7).getBytes()))
+          .isEqualTo(TestStores.createRecord(7, 4000));
+      assertThat(countFiles(TestStores.getDatabase(engines, 0), Family.RECORDS, 0)).isEqualTo(8);
     }
   }
 
   @Test
   void reportsTheBacklogOfTheRecordsAndThrottlesCommits() throws Exception {
-    RocksEngineProvider engines = TestStores.openEngines(directory);
+    var withoutJobs =
+        new RocksOptions.Adjuster() {
+          @Override
+          public int getMaxJobCount(int coreCount) {
+            return 0;
+          }
+        };
+    var engines = new RocksEngineProvider(TestStores.createConfig(directory, false), withoutJobs);
     try (NodeStore nodeStore = new EngineNodeStore(engines)) {
       PartitionStore store = nodeStore.openPartition(0);
       int payloadBytes = 10_000;
-      int runCount = 2 * RocksOptions.getThrottleRunCount(Family.RECORDS);
+      int runCount = 2 * CompactionPicker.THROTTLE_LEVEL0_RUN_COUNT;
       for (int index = 0; index < runCount; index++) {
         TestStores.writeRecord(
             store,
@@ -119,14 +117,6 @@ class CompactionBacklogTest {
             index + 1,
             TestStores.createRecord(index, payloadBytes));
         TestStores.waitForFlush(store);
-        if (index == 0) {
-          RocksDatabase database = TestStores.getDatabase(engines, 0);
-          database
-              .getNativeDatabase()
-              .setOptions(
-                  database.getHandle(Family.RECORDS),
-                  MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
-        }
       }
       await().atMost(TIMEOUT).until(() -> engines.getStatus().compactionPressure() == 2);
       assertThat(engines.getStatus().compactionDebtBytes())
@@ -159,62 +149,15 @@ class CompactionBacklogTest {
   }
 
   @Test
-  void sizesThePoolsByTheCoresOfTheNode() throws Exception {
-    for (int[] expected : new int[][] {{32, 16, 4}, {2, 3, 1}}) {
-      var config =
-          new RocksEngineProvider.Config(directory, MemoryBudget.MIN_BYTES, expected[0], 3, false);
-      try (var engines = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE)) {
-        flushRows(engines.openEngine(0), 0);
-        assertThat(Env.getDefault().getBackgroundThreads(Priority.LOW)).isEqualTo(expected[1]);
-        assertThat(Env.getDefault().getBackgroundThreads(Priority.BOTTOM)).isEqualTo(expected[2]);
-      }
-    }
-  }
-
-  @Test
-  void databasesOfOneNodeHaveDifferentTriggers() throws Exception {
-    try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
-      Set<String> settings = new HashSet<>();
-      for (int groupId = 0; groupId < 12; groupId++) {
-        flushRows(engines.openEngine(groupId), 0);
-        Path database = TestStores.getDatabase(engines, groupId).getDirectory();
-        String text = Files.readString(TestStores.listFiles(database, "OPTIONS").getFirst());
-        settings.add(
-            text.replaceAll(
-                "(?s).*CFOptions \"RECORDS\".*?max_size_amplification_percent=(\\d+).*", "$1"));
-      }
-      assertThat(settings)
-          .hasSizeGreaterThan(1)
-          .allSatisfy(percent -> assertThat(Integer.parseInt(percent)).isBetween(30, 50));
-    }
-  }
-
-  @Test
-  void movesTheLeveledFamiliesOfAnEarlierReleaseOutOfTheLastLevel() throws Exception {
-    var dynamicLevels =
-        new RocksOptions.Adjuster() {
-          @Override
-          public void adjustFamily(
-              Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
-            options.setLevelCompactionDynamicLevelBytes(true).setNumLevels(7);
-          }
-        };
-    try (var engines =
-        new RocksEngineProvider(TestStores.createConfig(directory, false), dynamicLevels)) {
-      flushRows(engines.openEngine(0), 7);
-      RocksDatabase database = TestStores.getDatabase(engines, 0);
-      for (Family family : LEVELED_FAMILIES) {
-        database.getNativeDatabase().compactRange(database.getHandle(family));
-        assertThat(countFiles(database, family, RocksOptions.LAST_LEVEL)).isPositive();
-      }
-    }
-
-    try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
-      RocksDatabase database = TestStores.getDatabase(engines, 0);
-      for (Family family : LEVELED_FAMILIES) {
-        assertThat(countFiles(database, family, RocksOptions.LAST_LEVEL)).isZero();
-        assertThat(database.getValue(family, new byte[] {0})).containsExactly(7);
-      }
+  void eachDatabaseHasOtherSpaceRatios() {
+    TestStores.openEngines(directory).close();
+    try (var options =
+        new RocksOptions(
+            new MemoryBudget(MemoryBudget.MIN_BYTES), 3, 2, RocksOptions.Adjuster.NONE)) {
+      assertThat(Stream.generate(options::createPolicies).limit(12))
+          .map(policies -> policies.get(Family.RECORDS).getSpaceRatio(0))
+          .doesNotHaveDuplicates()
+          .allSatisfy(ratio -> assertThat(ratio).isBetween(0.3, 0.7));
     }
   }
 
@@ -223,7 +166,7 @@ class CompactionBacklogTest {
     TestStores.openEngines(directory).close();
     Path generation = Files.createDirectories(directory.resolve("0/1"));
     try (RocksDB database = RocksDB.open(generation.toString())) {
-      byte[] name = "QUEUE".getBytes(StandardCharsets.US_ASCII);
+      byte[] name = "RECORDS".getBytes(StandardCharsets.US_ASCII);
       database.createColumnFamily(new ColumnFamilyDescriptor(name)).close();
     }
 

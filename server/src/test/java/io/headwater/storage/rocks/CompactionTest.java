@@ -36,9 +36,10 @@ class CompactionTest {
           TestStores.writeRecord(store, createKey(index), KEY_COUNT + index, null);
         }
         waitForFlush(store);
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> countLevel0Files(TestStores.getDatabase(engines, 0)) == 0);
+        // A merge could not drop these deletions, so it would be due again at once.
+        assertThat(measureBacklog(engines).debtBytes()).isZero();
+        assertThat(TestStores.listTableFiles(TestStores.getDatabase(engines, 0), Family.RECORDS))
+            .anyMatch(file -> file.deletionCount() == KEY_COUNT - 1);
       }
       await()
           .atMost(Duration.ofMinutes(1))
@@ -67,7 +68,8 @@ class CompactionTest {
       try (PartitionSnapshot _ = store.openSnapshot()) {
         TestStores.writeRecord(store, createKey(0), 1002, null);
         nodeStore.reclaimSpace(largePayloadBytes / 2);
-        ((RocksEngine) engines.openEngine(0)).reclaimSpace();
+        waitForFlush(store);
+        var _ = measureBacklog(engines);
       }
 
       await()
@@ -83,6 +85,11 @@ class CompactionTest {
     var fewDescriptors =
         new RocksOptions.Adjuster() {
           @Override
+          public int getMaxJobCount(int coreCount) {
+            return 0;
+          }
+
+          @Override
           public void adjustDatabase(DBOptions options) {
             options.setMaxOpenFiles(20);
           }
@@ -95,8 +102,7 @@ class CompactionTest {
         };
     var engines =
         new RocksEngineProvider(TestStores.createConfig(directory, false), fewDescriptors);
-    try (NodeStore nodeStore = new EngineNodeStore(engines);
-        var reclaimer = new RocksSpaceReclaimer()) {
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
       PartitionStore store = nodeStore.openPartition(0);
       for (int index = 0; index < 30; index++) {
         TestStores.writeRecord(store, createKey(index), index + 1, TestStores.createRecord(0, 500));
@@ -108,13 +114,8 @@ class CompactionTest {
         Files.delete(file);
       }
 
-      assertThatNoException()
-          .isThrownBy(
-              () ->
-                  reclaimer.compactIfSparse(
-                      database.getNativeDatabase(),
-                      Family.RECORDS,
-                      database.getHandle(Family.RECORDS)));
+      assertThat(TestStores.listTableFiles(database, Family.RECORDS)).hasSize(30);
+      assertThatNoException().isThrownBy(() -> measureBacklog(engines));
     }
   }
 
@@ -131,10 +132,7 @@ class CompactionTest {
     assertThat(rate).isEqualTo(RocksWriteRate.MIN_BYTES_PER_SECOND);
   }
 
-  private static int countLevel0Files(RocksDatabase database) throws Exception {
-    return Integer.parseInt(
-        database
-            .getNativeDatabase()
-            .getProperty(database.getHandle(Family.RECORDS), "rocksdb.num-files-at-level0"));
+  private static CompactionBacklog measureBacklog(RocksEngineProvider engines) {
+    return TestStores.getDatabase(engines, 0).getCompactor().measureBacklog();
   }
 }

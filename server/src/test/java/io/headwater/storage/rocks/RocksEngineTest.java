@@ -24,7 +24,6 @@ import io.headwater.storage.Mutation;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
-import io.headwater.storage.RowKeys;
 import io.headwater.storage.Scrubber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -273,9 +272,7 @@ class RocksEngineTest {
       snapshots.add(idleStore.openSnapshot());
     }
     RocksDatabase database = TestStores.getDatabase(engines, 0);
-    database
-        .getNativeDatabase()
-        .compactRange(database.getHandle(Family.RECORDS), new byte[1], RowKeys.getPartitionEnd());
+    engines.openEngine(0).requestCompaction();
     await().atMost(TIMEOUT).until(() -> database.getFileBytes() < 2 << 20);
     snapshots.forEach(PartitionSnapshot::close);
   }

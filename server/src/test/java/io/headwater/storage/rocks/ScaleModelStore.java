@@ -9,18 +9,15 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 
 /**
  * The database of {@link ScaleModelBenchmark}: the product's options with scaled sizes. System
- * properties such as {@code RECORDS.blobs=true} override single options.
+ * properties such as {@code RECORDS.groupRuns=4} override single options.
  */
 public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
   public static final int SCALE = 512;
@@ -57,8 +54,7 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
   /** Waits for the compactions too, as on a node whose compactions keep up. */
   public void flushAndCompact() throws Exception {
     TestStores.waitForFlush(getPartition());
-    while (getDatabase().getNativeDatabase().getLongProperty("rocksdb.num-running-compactions")
-        > 0) {
+    while (getDatabase().getCompactor().measureBacklog().debtBytes() > 0) {
       Thread.sleep(1);
     }
   }
@@ -100,51 +96,19 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
   }
 
   @Override
+  public CompactionPolicy adjustPolicy(Family family, CompactionPolicy policy) {
+    return new CompactionPolicy(
+        Integer.getInteger(family + ".level0Runs", policy.level0RunLimit()),
+        Integer.getInteger(family + ".groupRuns", policy.groupRunLimit()),
+        policy.level0ByteLimit() / DATABASE_SCALE,
+        Integer.getInteger(family + ".spacePercent", (int) (100 * policy.meanSpaceRatio())) / 100.0,
+        policy.seed());
+  }
+
+  @Override
   public void adjustFamily(
       Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
-    if (!KEY_FAMILIES.contains(family)) {
-      return;
-    }
-    options
-        .setTargetFileSizeBase(options.targetFileSizeBase() / DATABASE_SCALE)
-        .setBlobFileSize(options.blobFileSize() / DATABASE_SCALE)
-        .setMaxBytesForLevelBase(((family == Family.RECORDS ? 256L : 64L) << 20) / DATABASE_SCALE)
-        .setMaxCompactionBytes(1L << 30);
-    Map<String, Consumer<String>> setters =
-        Map.of(
-            "level0Files",
-            value -> options.setLevel0FileNumCompactionTrigger(Integer.parseInt(value)),
-            "baseLevelKiB",
-            value -> options.setMaxBytesForLevelBase(Long.parseLong(value) << 10),
-            "fileKiB",
-            value ->
-                options
-                    .setTargetFileSizeBase(Long.parseLong(value) << 10)
-                    .setBlobFileSize(Long.parseLong(value) << 10),
-            "levelMultiplier",
-            value -> options.setMaxBytesForLevelMultiplier(Double.parseDouble(value)),
-            "compression",
-            value -> options.setCompressionType(CompressionType.valueOf(value)),
-            "compaction",
-            value -> options.setCompactionStyle(CompactionStyle.valueOf(value)),
-            "blobs",
-            value ->
-                options
-                    .setEnableBlobFiles(Boolean.parseBoolean(value))
-                    .setMinBlobSize(512)
-                    .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
-                    .setEnableBlobGarbageCollection(true),
-            "blobStartLevel",
-            value -> options.setBlobFileStartingLevel(Integer.parseInt(value)),
-            "blobAgeCutoff",
-            value -> options.setBlobGarbageCollectionAgeCutoff(Double.parseDouble(value)));
-    setters.forEach(
-        (name, setter) -> {
-          String value = System.getProperty(family + "." + name);
-          if (value != null) {
-            setter.accept(value);
-          }
-        });
+    table.setBlockSize(Long.getLong(family + ".blockBytes", table.blockSize()));
   }
 
   @Override

@@ -31,6 +31,11 @@ abstract class StorePairFixture {
                 TestStores.createConfig(sourceDirectory, false),
                 new RocksOptions.Adjuster() {
                   @Override
+                  public int getMaxJobCount(int coreCount) {
+                    return 0;
+                  }
+
+                  @Override
                   public void adjustFamily(
                       Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
                     options.setDisableAutoCompactions(true);

@@ -11,6 +11,7 @@ import io.headwater.storage.Engine;
 import io.headwater.storage.EngineProvider;
 import io.headwater.storage.Export;
 import io.headwater.storage.Exporter;
+import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -115,6 +116,12 @@ public final class TestStores {
   /** Returns null if the engine of {@code groupId} is empty. */
   static RocksDatabase getDatabase(EngineProvider engines, int groupId) {
     return ((RocksEngine) engines.openEngine(groupId)).readDatabase(database -> database, null);
+  }
+
+  static List<TableFile> listTableFiles(RocksDatabase database, Family family) {
+    return TableFile.listFiles(
+        database.getNativeDatabase().getColumnFamilyMetaData(database.getHandle(family)),
+        Long.MAX_VALUE);
   }
 
   /**

@@ -1,0 +1,91 @@
+package io.headwater.storage.rocks;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the compaction jobs of all databases of a node, in the order of their priorities. No job is
+ * long, so none needs to be preempted. Thread-safe.
+ */
+final class CompactionScheduler {
+  /** The jobs of one database. */
+  interface JobSource {
+    double NO_JOB = -1;
+
+    /** Returns the priority of the next job, or {@link #NO_JOB}. Does not block. */
+    double getNextPriority();
+
+    /** Reserves the next job, if there still is one. The caller must run it. */
+    @Nullable Runnable claimNextJob();
+  }
+
+  private final int maxJobCount;
+  private final Executor executor;
+  private final Set<JobSource> sources = ConcurrentHashMap.newKeySet();
+  private int runningJobCount;
+  private boolean stopped;
+
+  /** {@code executor} must be able to run {@code maxJobCount} jobs concurrently. */
+  CompactionScheduler(int maxJobCount, Executor executor) {
+    this.maxJobCount = maxJobCount;
+    this.executor = executor;
+  }
+
+  static int computeThreadCount(int coreCount) {
+    return Math.max(2, coreCount / 2);
+  }
+
+  void addSource(JobSource source) {
+    sources.add(source);
+  }
+
+  void removeSource(JobSource source) {
+    sources.remove(source);
+  }
+
+  /** Starts no further job. */
+  synchronized void stopScheduling() {
+    stopped = true;
+  }
+
+  /** Call this whenever a source may have a new job, without a lock of that source. */
+  synchronized void startJobs() {
+    while (!stopped && runningJobCount < maxJobCount) {
+      JobSource source = findMostUrgentSource();
+      if (source == null) {
+        return;
+      }
+      Runnable job = source.claimNextJob();
+      if (job != null) {
+        runningJobCount++;
+        executor.execute(() -> runJob(job));
+      }
+    }
+  }
+
+  private @Nullable JobSource findMostUrgentSource() {
+    JobSource bestSource = null;
+    double bestPriority = JobSource.NO_JOB;
+    for (JobSource source : sources) {
+      double priority = source.getNextPriority();
+      if (priority > bestPriority) {
+        bestSource = source;
+        bestPriority = priority;
+      }
+    }
+    return bestSource;
+  }
+
+  private void runJob(Runnable job) {
+    try {
+      job.run();
+    } finally {
+      synchronized (this) {
+        runningJobCount--;
+        startJobs();
+      }
+    }
+  }
+}
