@@ -207,8 +207,8 @@ final class DeploymentStarter {
 
   private static boolean isHealthy(LocalNode node) {
     try {
-      new AdminClient(node.getAdminAddress()).getText("/healthz");
-      return true;
+      // A node that migrates its store answers too, but accepts no other request yet.
+      return new AdminClient(node.getAdminAddress()).getText("/healthz").equals("ok\n");
     } catch (IOException _) {
       return false;
     }

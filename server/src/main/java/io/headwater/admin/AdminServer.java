@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -36,10 +37,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,11 @@ import org.jspecify.annotations.Nullable;
  * successful step of a backup or restore.
  */
 public final class AdminServer implements AutoCloseable {
+  private interface RequestRouter {
+    CompletableFuture<AdminResponse> handleRequest(
+        HttpMethod method, QueryStringDecoder uri, byte[] body);
+  }
+
   /** Holds one part of a backup chunk. */
   private static final int MAX_BODY_BYTES = 384 << 10;
 
@@ -56,37 +64,68 @@ public final class AdminServer implements AutoCloseable {
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("admin", /* daemon= */ true), NioIoHandler.newFactory());
-  private final AdminApi api;
+  private final NodeConfig config;
+  private final @Nullable NodeSecurity security;
   private final BrowserGuard guard;
   private final AdminAuthentication authentication;
 
+  /** Null until the server listens. */
+  private volatile @Nullable RequestRouter router;
+
   private int runningRequestCount;
 
+  /** The server listens from the first call of {@link #serveMigration} or {@link #serveApi}. */
+  public AdminServer(NodeConfig config, @Nullable NodeSecurity security) {
+    this.config = config;
+    this.security = security;
+    authentication = new AdminAuthentication(security);
+    guard =
+        new BrowserGuard(
+            security == null ? "http" : "https",
+            List.of(
+                config.getLocalNode().addresses().admin().host(),
+                config.node().listenAddresses().admin().host()));
+  }
+
   /**
-   * Listens on the node's admin address.
+   * Answers every request with the {@code progress} of the store's migration, until {@link
+   * #serveApi}.
    *
-   * @throws UncheckedIOException if the address cannot be bound
+   * @throws UncheckedIOException if the admin address cannot be bound
    */
-  public AdminServer(
-      NodeConfig config,
+  public void serveMigration(Supplier<String> progress) {
+    var api = new MigrationApi(progress);
+    serveRequests(
+        (_, uri, _) -> CompletableFuture.completedFuture(api.handleRequest(uri.rawPath())));
+  }
+
+  /**
+   * Serves the admin API.
+   *
+   * @throws UncheckedIOException if the admin address cannot be bound
+   */
+  public void serveApi(
       SiteOperations operations,
       BooleanSupplier readiness,
       ClientMetrics clientMetrics,
-      LongSupplier backgroundBytesPerSecond,
-      @Nullable NodeSecurity security) {
-    Address address = config.node().listenAddresses().admin();
-    Address advertised = config.getLocalNode().addresses().admin();
-    api =
+      LongSupplier backgroundBytesPerSecond) {
+    var api =
         new AdminApi(
             operations,
             readiness,
             new MetricsExporter(
                 config.node().name(), clientMetrics, backgroundBytesPerSecond, security));
     api.addDashboard(operations, eventLoop);
-    authentication = new AdminAuthentication(security);
-    guard =
-        new BrowserGuard(
-            security == null ? "http" : "https", List.of(advertised.host(), address.host()));
+    serveRequests(api::handleRequest);
+  }
+
+  private void serveRequests(RequestRouter nextRouter) {
+    boolean listening = router != null;
+    router = nextRouter;
+    if (listening) {
+      return;
+    }
+    Address address = config.node().listenAddresses().admin();
     ChannelFuture binding =
         NettyListeners.createBootstrap(
                 new NettyConnectionLimiter(
@@ -103,7 +142,6 @@ public final class AdminServer implements AutoCloseable {
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      close();
       throw new UncheckedIOException(
           "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
           new IOException(binding.cause()));
@@ -150,7 +188,8 @@ public final class AdminServer implements AutoCloseable {
           HttpResponseStatus.TOO_MANY_REQUESTS,
           "more than " + MAX_RUNNING_REQUESTS + " requests are running on this node");
     }
-    return api.handleRequest(request.method(), uri, ByteBufUtil.getBytes(request.content()));
+    return Objects.requireNonNull(router)
+        .handleRequest(request.method(), uri, ByteBufUtil.getBytes(request.content()));
   }
 
   private static CompletableFuture<AdminResponse> rejectRequest(

@@ -134,11 +134,10 @@ final class CopySession {
       throw new IllegalStateException("its disk is full");
     }
     if (chunk == null) {
-      target.finishImport();
-    } else {
-      target.writeChunk(chunk);
+      return target.tryFinishImport(MAX_STEP_DURATION);
     }
-    return chunk == null;
+    target.writeChunk(chunk);
+    return false;
   }
 
   /** Waits for the node's background rate limit, and returns the length of {@code chunk}. */

@@ -30,7 +30,7 @@ final class DataDirectory implements AutoCloseable {
       int partitionCount,
       int replicationFactor) {}
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Closing any descriptor of a file drops the process's lock on it, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();

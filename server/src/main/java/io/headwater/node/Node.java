@@ -1,7 +1,6 @@
 package io.headwater.node;
 
 import io.headwater.admin.AdminServer;
-import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.Address;
 import io.headwater.config.ConfigException;
@@ -13,7 +12,6 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
-import io.headwater.storage.rocks.RocksEngineProvider;
 import io.headwater.transport.Network;
 import io.headwater.wal.FileDisk;
 import io.headwater.wal.LogEnvironment;
@@ -75,8 +73,10 @@ public final class Node implements AutoCloseable {
             ? null
             : new NodeSecurity(config.security(), config.cluster().site());
 
-    directory.upgradeIdentity();
-    NodeStore store = openStore(config, directory.getStoreDirectory());
+    var adminServer = new AdminServer(config, security);
+    // The admin port may open for a migration, so a failed start must close it too.
+    stopSteps.push(adminServer::close);
+    NodeStore store = new StoreOpener(config, directory, adminServer).openStore();
     stopSteps.push(store::close);
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
@@ -101,15 +101,12 @@ public final class Node implements AutoCloseable {
             started::getTopology,
             resources.logEnvironment().clock());
     stopSteps.push(clientServer::close);
-    stopSteps.push(
-        new AdminServer(
-                config,
-                started.getOperations(),
-                started::isReady,
-                metrics,
-                threads.getBackgroundExecutor()::getBytesPerSecond,
-                security)
-            ::close);
+    stopSteps.push(adminServer::close);
+    adminServer.serveApi(
+        started.getOperations(),
+        started::isReady,
+        metrics,
+        threads.getBackgroundExecutor()::getBytesPerSecond);
     stopSteps.push(clientServer::drainConnections);
     stopSteps.push(() -> awaitStep(started.handOverLeadership()));
     LOGGER.info(
@@ -214,28 +211,6 @@ public final class Node implements AutoCloseable {
     } finally {
       Runtime.getRuntime().halt(1);
     }
-  }
-
-  private static NodeStore openStore(NodeConfig config, Path directory) {
-    NodeConfig.Cluster cluster = config.cluster();
-    return RocksEngineProvider.openStore(
-        new RocksEngineProvider.Config(
-            directory,
-            config.computeStorageBytes(),
-            config.node().cores(),
-            Math.ceilDiv(
-                cluster.partitionCount() * cluster.replicationFactor(), cluster.nodes().size()),
-            cluster.replicationFactor() > 1),
-        StoredMetadata.STORE_ID,
-        store -> readReplicationFactor(store, cluster) > 1);
-  }
-
-  /** The configured default depends on the list of nodes, which may have grown since creation. */
-  private static int readReplicationFactor(NodeStore store, NodeConfig.Cluster cluster) {
-    StoredMetadata stored = StoredMetadata.loadFrom(store, cluster.site());
-    return stored == null
-        ? cluster.replicationFactor()
-        : stored.document().layout().getReplicationFactor();
   }
 
   private static NodeResources createResources(

@@ -28,8 +28,16 @@ public final class HashTreeLog {
   private int loggedLeafCount;
   private int rowCount;
 
-  public HashTreeLog(HashTree tree) {
+  HashTreeLog(HashTree tree) {
     this.tree = tree;
+  }
+
+  /** Returns the row of all leaves of {@code tree}, and ends {@code stateRow} without a log. */
+  public static Mutation.Put writeWholeTree(HashTree tree, ByteWriter stateRow) {
+    var row = new ByteWriter();
+    tree.writeLeaves(row);
+    stateRow.writeVarint(0);
+    return RowChecksums.createPut(Family.STATE, Section.TREE_CHECKPOINT.getStartKey(), row);
   }
 
   void markLeafChanged(int leaf) {
@@ -58,7 +66,7 @@ public final class HashTreeLog {
   }
 
   /** Loads an empty tree from {@code view} and from the rest of {@code stateRow}. */
-  public void loadTree(EngineView view, ByteReader stateRow) {
+  void loadTree(EngineView view, ByteReader stateRow) {
     byte[] checkpointKey = Section.TREE_CHECKPOINT.getStartKey();
     byte[] checkpoint = view.getValue(Family.STATE, checkpointKey);
     if (checkpoint != null) {

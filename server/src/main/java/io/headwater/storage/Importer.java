@@ -1,5 +1,7 @@
 package io.headwater.storage;
 
+import java.time.Duration;
+
 /** Stores the chunks of one {@link Exporter}. Runs on any one thread at a time, and may block. */
 public interface Importer {
   /** Returns the argument of {@link Exporter#resumeFrom}. */
@@ -14,6 +16,15 @@ public interface Importer {
    * @throws DamagedDataException if a chunk is missing
    */
   void finishImport();
+
+  /**
+   * Like {@link #finishImport}, but returns false if the copy still needs a migration after {@code
+   * timeout}. That continues in the background, and a later call finishes the import.
+   */
+  default boolean tryFinishImport(Duration timeout) {
+    finishImport();
+    return true;
+  }
 
   /** Releases the descriptor of an unfinished import. Its complete files remain for a later one. */
   default void cancelImport() {}

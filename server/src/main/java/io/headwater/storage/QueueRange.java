@@ -8,8 +8,8 @@ import java.util.Arrays;
  * The row keys from {@code start}, inclusive, to {@code end}, exclusive, that hold a partition's
  * queue. A read past the end needs no engine call, and no read visits trimmed rows.
  */
-record QueueRange(byte[] start, byte[] end) {
-  static final QueueRange EMPTY =
+public record QueueRange(byte[] start, byte[] end) {
+  public static final QueueRange EMPTY =
       new QueueRange(
           Table.QUEUE.getSection().getStartKey(), Table.QUEUE.getSection().getStartKey());
 
@@ -21,7 +21,7 @@ record QueueRange(byte[] start, byte[] end) {
     writer.writeSizedBytes(start).writeSizedBytes(end);
   }
 
-  QueueRange includeRow(byte[] rowKey) {
+  public QueueRange includeRow(byte[] rowKey) {
     return new QueueRange(
         Arrays.compareUnsigned(rowKey, start) < 0 ? rowKey : start,
         Arrays.compareUnsigned(rowKey, end) < 0 ? end : RowKeys.getSuccessor(rowKey));

@@ -21,7 +21,7 @@ public final class RowChecksums {
     return exactSize ? content.getBuffer() : content.toByteArray();
   }
 
-  public static Mutation createPut(Family family, byte[] rowKey, ByteWriter content) {
+  public static Mutation.Put createPut(Family family, byte[] rowKey, ByteWriter content) {
     return new Mutation.Put(family, rowKey, appendChecksum(rowKey, content));
   }
 

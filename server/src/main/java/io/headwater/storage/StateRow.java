@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tombstoneBytes one element for each of the {@link Key#SLOT_GROUP_COUNT} slot groups
  */
-record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Long> tombstoneBytes) {
+public record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Long> tombstoneBytes) {
   static StateRow readFrom(ByteReader reader) {
     QueueRange queueRange = QueueRange.readFrom(reader);
     byte[] header = reader.readNullable(ByteReader::readSizedBytes);
@@ -35,7 +35,7 @@ record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Long> tomb
   }
 
   /** Returns a writer to which the caller appends the hash tree's part and the checksum. */
-  ByteWriter beginEncoding() {
+  public ByteWriter beginEncoding() {
     ByteWriter writer = new ByteWriter(512);
     queueRange.writeTo(writer);
     return writer

@@ -51,8 +51,9 @@ class NodeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void excludesEarlierReleasesBeforeItOpensTheStore(int releasedVersion) throws IOException {
+  @ValueSource(ints = {1, 2, 3})
+  void excludesEarlierReleasesUnlessItsStartHasChangedNothing(int releasedVersion)
+      throws IOException {
     startNode("a-1").close();
     File identityFile = directory.resolve("a-1/identity.json").toFile();
     var identity = (ObjectNode) Json.MAPPER.readTree(identityFile);
@@ -62,9 +63,14 @@ class NodeTest {
     Files.createFile(store);
 
     assertThatThrownBy(() -> startNode("a-1")).hasMessageContaining("store");
-
     assertThat(Json.MAPPER.readTree(identityFile).required("format_version").asInt())
-        .isGreaterThan(2);
+        .isEqualTo(releasedVersion);
+
+    Files.delete(store);
+    Files.move(directory.resolve("moved-store"), store);
+    startNode("a-1");
+    assertThat(Json.MAPPER.readTree(identityFile).required("format_version").asInt())
+        .isGreaterThan(3);
   }
 
   @Test

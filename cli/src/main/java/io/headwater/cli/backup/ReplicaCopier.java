@@ -85,10 +85,8 @@ public final class ReplicaCopier {
       if (copy.relayCause() != null) {
         reportRelay(node, copy.relayCause());
         relay.runTask(copy);
-      } else {
-        for (boolean finished = copy.finished(); !finished; ) {
-          finished = runStep(node, copy, NO_INPUT).finished();
-        }
+      } else if (!copy.finished()) {
+        runRemainingSteps(node, copy);
       }
       return copy;
     } finally {
@@ -123,7 +121,15 @@ public final class ReplicaCopier {
       for (byte[] chunk = exporter.readChunk(); chunk != null; chunk = exporter.readChunk()) {
         runStep(node, copy, chunk);
       }
-      runStep(node, copy, NO_INPUT);
+      runRemainingSteps(node, copy);
+    }
+  }
+
+  /** The last steps of a restore wait for the node to migrate files of an earlier format. */
+  private void runRemainingSteps(ReplicaNode node, OpenedCopy copy)
+      throws IOException, InterruptedException {
+    for (boolean finished = false; !finished; ) {
+      finished = runStep(node, copy, NO_INPUT).finished();
     }
   }
 

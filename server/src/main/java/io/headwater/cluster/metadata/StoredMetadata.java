@@ -26,7 +26,11 @@ public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> pa
 
   /** Returns null for a node that has not yet joined its site, or has lost its store. */
   public static @Nullable StoredMetadata loadFrom(NodeStore store, String siteName) {
-    byte[] header = store.openPartition(STORE_ID).getHeader();
+    return decodeHeader(store.openPartition(STORE_ID).getHeader(), siteName);
+  }
+
+  /** Like {@link #loadFrom}, for the header of {@link #STORE_ID}. */
+  public static @Nullable StoredMetadata decodeHeader(byte @Nullable [] header, String siteName) {
     if (header == null) {
       return null;
     }

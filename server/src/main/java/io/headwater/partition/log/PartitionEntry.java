@@ -5,6 +5,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.record.KeyMetadata;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
+import io.headwater.storage.migration.LegacyRowKeys;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +49,14 @@ public record PartitionEntry(
       DELETE_RANGE
     }
 
-    private static RowChange readFrom(ByteReader reader) {
+    private static RowChange readFrom(ByteReader reader, int entryVersion) {
       Table table = reader.readEnum(Table.values());
       byte[] key = reader.readSizedBytes();
       Kind kind = reader.readEnum(Kind.values());
+      if (entryVersion < 4 && table == Table.STAGED_CHANGES && kind != Kind.DELETE_RANGE) {
+        // Earlier releases deleted ranges of this table only as a whole.
+        key = LegacyRowKeys.convertStagedKey(key);
+      }
       return new RowChange(
           table, key, kind, kind == Kind.DELETE ? new byte[0] : reader.readSizedBytes());
     }
@@ -74,11 +79,12 @@ public record PartitionEntry(
 
   public static PartitionEntry decodeEntry(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    reader.readFormatVersion("partition log entry", OLDEST_READ_VERSION, FORMAT_VERSION);
+    int version =
+        reader.readFormatVersion("partition log entry", OLDEST_READ_VERSION, FORMAT_VERSION);
     return new PartitionEntry(
         PartitionState.readFrom(reader),
         reader.readBoolean() ? reader.readSizedBytes() : null,
-        reader.readList(RowChange::readFrom),
+        reader.readList(input -> RowChange.readFrom(input, version)),
         reader.readBoolean(),
         reader.readSizedBytes(),
         reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))),

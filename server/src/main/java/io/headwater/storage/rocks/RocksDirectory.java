@@ -39,6 +39,11 @@ final class RocksDirectory {
     return path;
   }
 
+  /** Returns the group after which the directory is named. */
+  int getGroupId() {
+    return Integer.parseInt(String.valueOf(path.getFileName()));
+  }
+
   /**
    * Returns the current generation, if any, and deletes the others. No database may be open.
    *
@@ -68,7 +73,11 @@ final class RocksDirectory {
 
   /** Returns a new generation, which a crash leaves either complete or absent. */
   Path createGeneration(DatabaseWriter writer) {
-    Path target = prepareGeneration();
+    return createDatabase(prepareGeneration(), writer);
+  }
+
+  /** Returns the new subdirectory {@code target}, which a crash leaves complete or absent. */
+  Path createDatabase(Path target, DatabaseWriter writer) {
     Path copy = path.resolve(COPY_NAME);
     RocksFiles.runOnDirectory(
         path,

@@ -10,6 +10,7 @@ import io.headwater.storage.EngineProvider;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.StoreStatus;
+import io.headwater.storage.migration.MigrationHost;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +35,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,19 +108,23 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   /**
-   * Opens a node's store and its partitions, after migrating one of release 0.1.0.
+   * Opens a node's store and its partitions, after migrating those of earlier formats. The result
+   * of {@link MigrationHost#isReplicated} replaces {@link Config#replicated}.
    *
-   * @param metadataGroupId the partition that is opened first, for {@code isReplicated}
-   * @param isReplicated reads only that partition; its result replaces {@link Config#replicated}
    * @throws DamagedDataException if a partition is damaged and not replicated
    * @throws io.headwater.binary.MalformedDataException if a stored format version is unknown
    */
-  public static NodeStore openStore(
-      Config config, int metadataGroupId, Predicate<NodeStore> isReplicated) {
+  public static NodeStore openStore(Config config, MigrationHost host) {
+    return openStore(config, host, StoreMigration.Hooks.NONE);
+  }
+
+  static NodeStore openStore(Config config, MigrationHost host, StoreMigration.Hooks hooks) {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      provider.replicated = isReplicated.test(store);
+      var migration = new StoreMigration(provider, store::openPartition, host, hooks);
+      provider.replicated = host.isReplicated(migration.readHeader(host.getMetadataGroupId()));
+      migration.migrateStore();
       List<Integer> groupIds = new ArrayList<>(RocksFiles.listNumbers(config.directory));
       groupIds.removeAll(provider.engines.keySet());
       runInParallel(

@@ -66,6 +66,14 @@ public final class RocksFiles {
         .toList();
   }
 
+  /** Returns the total size of the table files in {@code directory}. */
+  static long measureDataFiles(Path directory) {
+    return listNames(directory).stream()
+        .filter(RocksFiles::isDataFile)
+        .mapToLong(name -> directory.resolve(name).toFile().length())
+        .sum();
+  }
+
   /** Returns whether {@code name} is a table file, which is immutable once complete. */
   static boolean isDataFile(String name) {
     return name.matches("\\d+\\.sst");

@@ -7,6 +7,7 @@ import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.RowKeys;
 import io.headwater.storage.Section;
+import io.headwater.storage.migration.LegacyRowKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,9 @@ final class RocksRedoLog {
   /** Throws {@link MalformedDataException} if the version of {@code database} is unknown. */
   static void checkFormatVersion(RocksDatabase database) {
     byte[] formatRow = database.getValue(Family.STATE, FORMAT_KEY);
+    if (formatRow == null) {
+      formatRow = database.getValue(Family.STATE, LegacyRowKeys.getFormatKey());
+    }
     if (formatRow != null) {
       var reader = new ByteReader(formatRow);
       String storeName = "the store in " + database.getDirectory();

@@ -8,7 +8,16 @@ import io.headwater.storage.RestoreArea;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,13 +28,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link RestoreArea} in a {@link RocksDirectory}. Files arrive in {@code restore-import}, and
- * a complete copy is a database of hard links to them in {@code restore-<copyId>}.
+ * a complete copy is a database of hard links to them in {@code restore-<copyId>}. Files of store
+ * format 2 are migrated instead.
  */
 final class RocksRestoreArea implements RestoreArea {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksRestoreArea.class);
   private static final String NAME_PREFIX = "restore-";
-  private static final String IMPORT_NAME = NAME_PREFIX + "import";
+  static final String IMPORT_NAME = NAME_PREFIX + "import";
   private static final String UNVERIFIED_NAME = NAME_PREFIX + "unverified";
+  private static final String MIGRATED_NAME = NAME_PREFIX + "migrated";
 
   private final RocksEngineProvider provider;
   private final RocksDirectory directory;
@@ -36,6 +47,11 @@ final class RocksRestoreArea implements RestoreArea {
     this.provider = provider;
     this.directory = directory;
     hasFiles = new AtomicBoolean(!listSubdirectories().isEmpty());
+  }
+
+  /** Returns whether the subdirectory {@code name} is that of a complete copy. */
+  static boolean isCopyName(String name) {
+    return name.matches(NAME_PREFIX + "\\d+");
   }
 
   @Override
@@ -110,6 +126,14 @@ final class RocksRestoreArea implements RestoreArea {
     private final RocksImporter files = new RocksImporter(directory.getPath().resolve(IMPORT_NAME));
     private final Path copyDirectory;
     private final Consumer<EngineView> verifier;
+    private final Path linkedDirectory = directory.getPath().resolve(UNVERIFIED_NAME);
+
+    /**
+     * Completes with the unverified copy in the current format. Null until all files are linked.
+     */
+    private volatile @Nullable CompletableFuture<Path> preparedCopy;
+
+    private volatile @Nullable Format2Migration migration;
 
     CopyImporter(Path copyDirectory, Consumer<EngineView> verifier) {
       this.copyDirectory = copyDirectory;
@@ -128,21 +152,82 @@ final class RocksRestoreArea implements RestoreArea {
 
     @Override
     public void finishImport() {
+      tryFinishImport(ChronoUnit.CENTURIES.getDuration());
+    }
+
+    @Override
+    public boolean tryFinishImport(Duration timeout) {
+      if (preparedCopy == null) {
+        runIfCurrent(this::prepareCopy);
+      }
+      Path unverified = awaitPreparedCopy(timeout);
+      if (unverified == null) {
+        return false;
+      }
       runIfCurrent(
           () -> {
-            Path unverified = directory.getPath().resolve(UNVERIFIED_NAME);
-            files.linkDatabase(unverified);
             try (RocksDatabase copy =
                 provider.openDatabase(unverified, RocksOptions.Mode.READ_ONLY)) {
               verifier.accept(copy);
             }
             DurableFiles.renameFile(unverified, copyDirectory);
+            if (migration != null) {
+              directory.deleteGeneration(linkedDirectory);
+              directory.deleteSubdirectory(IMPORT_NAME);
+            }
           });
+      return true;
     }
 
     @Override
     public void cancelImport() {
       files.cancelImport();
+      Format2Migration running = migration;
+      CompletableFuture<Path> result = preparedCopy;
+      if (running != null && result != null) {
+        running.cancelMigration();
+        var _ = result.handle((_, _) -> true).join();
+      }
+    }
+
+    private void prepareCopy() throws IOException {
+      files.linkDatabase(linkedDirectory);
+      preparedCopy =
+          LegacyDatabase.hasLegacyFamilies(linkedDirectory)
+              ? startMigration()
+              : CompletableFuture.completedFuture(linkedDirectory);
+    }
+
+    /** A restore runs several copies on each node, so one takes half of the threads. */
+    private CompletableFuture<Path> startMigration() {
+      ThreadFactory threads = Thread.ofPlatform().name("storage-migration-", 0).daemon().factory();
+      int threadCount = Format2Migration.computeThreadCount(provider.getConfig().coreCount());
+      ExecutorService executor =
+          Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), threads);
+      var started =
+          new Format2Migration(linkedDirectory, directory.getGroupId(), executor, _ -> {});
+      migration = started;
+      Path target = directory.getPath().resolve(MIGRATED_NAME);
+      return CompletableFuture.supplyAsync(
+          () -> {
+            try (executor) {
+              started.writeDatabase(provider, target);
+              return target;
+            }
+          },
+          task -> threads.newThread(task).start());
+    }
+
+    /** Returns null after {@code timeout}, and throws the failure of the migration. */
+    private @Nullable Path awaitPreparedCopy(Duration timeout) {
+      try {
+        return Objects.requireNonNull(preparedCopy)
+            .copy()
+            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+      } catch (CompletionException exception) {
+        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+      }
     }
 
     private void runIfCurrent(RocksFiles.Operation operation) {

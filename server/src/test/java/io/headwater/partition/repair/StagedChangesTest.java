@@ -11,6 +11,7 @@ import io.headwater.partition.log.DivergenceHook.Verdict;
 import io.headwater.partition.log.StoreHeader;
 import io.headwater.record.Key;
 import io.headwater.storage.Table;
+import io.headwater.storage.migration.LegacyRowKeys;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,10 @@ class StagedChangesTest {
                 (rowKey, value) ->
                     leader
                         .getEntryBuilder()
-                        .changeRow(Table.STAGED_CHANGES, parseHex(rowKey), parseHex(value))));
+                        .changeRow(
+                            Table.STAGED_CHANGES,
+                            LegacyRowKeys.convertStagedKey(parseHex(rowKey)),
+                            parseHex(value))));
   }
 
   @Test

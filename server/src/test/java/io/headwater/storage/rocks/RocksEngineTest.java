@@ -440,7 +440,8 @@ class RocksEngineTest {
   private void verifyQuarantineRecovers() {
     assertThatThrownBy(this::openStore).isInstanceOf(DamagedDataException.class);
     nodeStore =
-        RocksEngineProvider.openStore(TestStores.createConfig(directory, true), 1, _ -> true);
+        RocksEngineProvider.openStore(
+            TestStores.createConfig(directory, true), new TestStores.Host(1, true));
     assertThat(directory.resolve("0/damaged")).isNotEmptyDirectory();
     assertThat(nodeStore.openPartition(0).getHeader()).isNull();
     assertThat(nodeStore.openPartition(0).getKeyCount()).isZero();

@@ -15,6 +15,7 @@ import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import io.headwater.storage.migration.MigrationHost;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -39,6 +40,19 @@ import org.rocksdb.RocksDBException;
 public final class TestStores {
   @SuppressWarnings("MutablePublicArray") // No test writes to it.
   public static final byte[] HEADER = {1};
+
+  /** A node that knows whether it is {@code replicated} without reading a header. */
+  record Host(int metadataGroupId, boolean replicated) implements MigrationHost {
+    @Override
+    public int getMetadataGroupId() {
+      return metadataGroupId;
+    }
+
+    @Override
+    public boolean isReplicated(byte[] metadataHeader) {
+      return replicated;
+    }
+  }
 
   private TestStores() {}
 

@@ -1,0 +1,74 @@
+package io.headwater.storage.rocks;
+
+import io.headwater.storage.Family;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/**
+ * Adds ascending rows to a family as one table file, which RocksDB puts into the last level if no
+ * other file overlaps it. Used by one thread.
+ */
+final class TableFileWriter implements AutoCloseable {
+  private final RocksDatabase target;
+  private final ColumnFamilyHandle family;
+  private final Path file;
+  private @Nullable SstFileWriter writer;
+
+  /** {@code fileNumber} differs between the concurrent writers of one family. */
+  TableFileWriter(RocksDatabase target, Family family, int fileNumber) {
+    this.target = target;
+    this.family = target.getHandle(family);
+    file = target.getDirectory().resolve("%s-%d.ingest".formatted(family, fileNumber));
+  }
+
+  void putRow(byte[] key, byte[] value) {
+    try {
+      openWriter().put(key, value);
+    } catch (RocksDBException exception) {
+      throw RocksErrors.translateException(target.getDirectory(), exception);
+    }
+  }
+
+  /** Makes the rows a durable part of the database. */
+  void ingestFile() {
+    if (writer == null) {
+      return;
+    }
+    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      writer.finish();
+      target.getNativeDatabase().ingestExternalFile(family, List.of(file.toString()), options);
+    } catch (RocksDBException exception) {
+      throw RocksErrors.translateException(target.getDirectory(), exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  /** RocksDB refuses a file without rows, so the first row opens it. It copies the options. */
+  private SstFileWriter openWriter() throws RocksDBException {
+    if (writer == null) {
+      try (ColumnFamilyOptions familyOptions = family.getDescriptor().getOptions();
+          var databaseOptions = new DBOptions();
+          var options = new Options(databaseOptions, familyOptions);
+          var fileOptions = new EnvOptions().setBytesPerSync(1 << 20).setAllowFallocate(false)) {
+        writer = new SstFileWriter(fileOptions, options);
+      }
+      writer.open(file.toString());
+    }
+    return writer;
+  }
+}
