@@ -4,7 +4,6 @@ import io.headwater.storage.Family;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
@@ -19,14 +18,14 @@ import org.rocksdb.SstFileWriter;
  */
 final class TableFileWriter implements AutoCloseable {
   private final RocksDatabase target;
-  private final ColumnFamilyHandle family;
+  private final Family family;
   private final Path file;
   private @Nullable SstFileWriter writer;
 
   /** {@code fileNumber} differs between the concurrent writers of one family. */
   TableFileWriter(RocksDatabase target, Family family, int fileNumber) {
     this.target = target;
-    this.family = target.getHandle(family);
+    this.family = family;
     file = target.getDirectory().resolve("%s-%d.ingest".formatted(family, fileNumber));
   }
 
@@ -45,7 +44,9 @@ final class TableFileWriter implements AutoCloseable {
     }
     try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
       writer.finish();
-      target.getNativeDatabase().ingestExternalFile(family, List.of(file.toString()), options);
+      target
+          .getNativeDatabase()
+          .ingestExternalFile(target.getHandle(family), List.of(file.toString()), options);
     } catch (RocksDBException exception) {
       throw RocksErrors.translateException(target.getDirectory(), exception);
     }
@@ -61,9 +62,14 @@ final class TableFileWriter implements AutoCloseable {
   /** RocksDB refuses a file without rows, so the first row opens it. It copies the options. */
   private SstFileWriter openWriter() throws RocksDBException {
     if (writer == null) {
-      try (ColumnFamilyOptions familyOptions = family.getDescriptor().getOptions();
+      try (ColumnFamilyOptions familyOptions =
+              target.getHandle(family).getDescriptor().getOptions();
           var databaseOptions = new DBOptions();
-          var options = new Options(databaseOptions, familyOptions);
+          var options =
+              new Options(
+                  databaseOptions,
+                  familyOptions.setBottommostCompressionType(
+                      RocksOptions.getCompression(family, true)));
           var fileOptions = new EnvOptions().setBytesPerSync(1 << 20).setAllowFallocate(false)) {
         writer = new SstFileWriter(fileOptions, options);
       }

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
 
 /** {@code FixtureTest} migrates real data of each release; these tests add crashes and damage. */
@@ -126,7 +127,7 @@ class Format2MigrationTest {
   }
 
   @Test
-  void everyCurrentRecordBecomesItsBase() throws Exception {
+  void everyCurrentRecordBecomesItsBaseInTheLastLevel() throws Exception {
     writeDatabase(0, "1");
     openStore(directory, new RecordingHost(true)).close();
     try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
@@ -136,6 +137,19 @@ class Format2MigrationTest {
                 engines.openEngine(0).getValue(Family.RECORDS, RowKeys.encodeKey(KEYS.get(index))))
             .isEqualTo(MetadataRow.hasRecordRow(state.metadata()) ? state.record() : null);
       }
+      RocksDatabase database = TestStores.getDatabase(engines, 0);
+      ColumnFamilyHandle records = database.getHandle(Family.RECORDS);
+      assertThat(
+              database
+                  .getNativeDatabase()
+                  .getColumnFamilyMetaData(records)
+                  .levels()
+                  .getLast()
+                  .files())
+          .hasSize(1);
+      assertThat(database.getNativeDatabase().getPropertiesOfAllTables(records).values())
+          .singleElement()
+          .satisfies(table -> assertThat(table.getCompressionName()).containsAnyOf("ZSTD", ";07;"));
     }
   }
 
