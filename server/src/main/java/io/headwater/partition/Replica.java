@@ -29,6 +29,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import io.headwater.wal.GroupLog;
@@ -106,7 +107,7 @@ public final class Replica implements ReadPipeline.Host {
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
-    this.prefetcher = new Prefetcher(store, scheduler, context.readExecutor());
+    this.prefetcher = new Prefetcher(store, scheduler);
     this.restartGate = new RestartReadGate(barrierStatus, scheduler, context.clock());
     this.reads = new ReadPipeline(this, restartGate);
     this.header = StoreHeader.loadHeader(store);
@@ -378,11 +379,15 @@ public final class Replica implements ReadPipeline.Host {
         proposals.add(current.leader.getEntryBuilder().takeProposal());
         entry = proposals.getLast().entry();
         retainedSnapshot.prepareCommit(header.state(), entry.state());
-        batchBytes += addMutations(proposals.getLast().mutations(), batch);
+        for (KeyMutation mutation : proposals.getLast().mutations()) {
+          batchBytes += addWrite(mutation.write(), batch);
+        }
       } else {
         entry = PartitionEntry.decodeEntry(raftEntry.payload());
         retainedSnapshot.prepareCommit(header.state(), entry.state());
-        batchBytes += addMutations(resolver.resolveChanges(entry), batch);
+        for (KeyWrite write : resolver.resolveChanges(entry)) {
+          batchBytes += addWrite(write, batch);
+        }
       }
       batchBytes += raftEntry.payload().length;
       restoredCopyId = entry.restoredCopyId();
@@ -412,20 +417,18 @@ public final class Replica implements ReadPipeline.Host {
     }
   }
 
-  /** Returns the size of the records that {@code mutations} have written or read. */
-  private long addMutations(List<KeyMutation> mutations, StoreBatch batch) {
-    long recordBytes = 0;
-    for (KeyMutation mutation : mutations) {
-      batch.changeKey(mutation.key(), mutation.previous(), mutation.next(), mutation.delta());
-      retainedSnapshot.recordOverwrite(mutation.previous());
-      if (mutation.next() == null && mutation.previous() != null) {
-        removedKeys.recordRemoval(mutation.key(), mutation.previous());
-      }
-      int nextBytes = mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
-      KeyMetadata base = mutation.delta() == null ? null : mutation.previous();
-      recordBytes += Math.max(nextBytes, base == null ? 0 : base.recordBytes());
+  /** Returns the size of the largest record that {@code write} may have needed. */
+  private long addWrite(KeyWrite write, StoreBatch batch) {
+    KeyMetadata previous = write.previous();
+    KeyMetadata next = write.next();
+    batch.changeKey(write);
+    retainedSnapshot.recordOverwrite(previous);
+    if (next == null && previous != null) {
+      removedKeys.recordRemoval(write.key(), previous);
     }
-    return recordBytes;
+    return next == null || next.isTombstone()
+        ? 0
+        : Math.max(next.recordBytes(), previous == null ? 0 : previous.recordBytes());
   }
 
   private final class Machine implements StateMachine {
@@ -446,11 +449,6 @@ public final class Replica implements ReadPipeline.Host {
         handleDamage(damage);
       }
       return valid ? remaining.nextIndex() : entries.size();
-    }
-
-    @Override
-    public void prepareEntries(List<byte[]> payloads) {
-      prefetcher.prefetchBases(payloads);
     }
 
     @Override

@@ -109,6 +109,11 @@ public final class Key implements Comparable<Key> {
     return new Key(bytes, newSuffix, hash);
   }
 
+  /** Returns the suffix, which may be empty and which the caller must not modify. */
+  public byte[] getSuffix() {
+    return suffix;
+  }
+
   public boolean hasSuffix() {
     return suffix.length > 0;
   }

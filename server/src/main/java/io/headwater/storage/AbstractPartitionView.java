@@ -23,7 +23,7 @@ abstract class AbstractPartitionView implements PartitionView {
   /** A poll that finds no expiry within this time makes the polls until then free. */
   private static final long EXPIRY_LOOKAHEAD_MILLIS = 10_000;
 
-  private final EngineView view;
+  final EngineView view;
 
   AbstractPartitionView(EngineView view) {
     this.view = view;

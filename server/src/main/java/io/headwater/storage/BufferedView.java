@@ -17,7 +17,9 @@ record BufferedView(BufferedChanges changes, EngineView stored) implements Engin
       case METADATA, RECORDS -> {
         KeyChange change = changes.findChange(RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET));
         byte[] storedValue =
-            change == null || change.needsStoredRows() ? stored.getValue(family, rowKey) : null;
+            change == null || change.needsStoredValue(family)
+                ? stored.getValue(family, rowKey)
+                : null;
         yield change == null ? storedValue : change.mergeValue(family, rowKey, storedValue);
       }
     };

@@ -1,10 +1,9 @@
 package io.headwater.storage;
 
-import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,18 +14,14 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
-  private static final int MAX_REBASE_BATCH_BYTES = 256 << 10;
-
-  private record OversizedPatch(Key key, KeyMetadata metadata) {}
 
   private final Engine engine;
-  private final KeyRows keyRows;
-  private final List<OversizedPatch> oversizedPatches = new ArrayList<>();
-  private List<Mutation> mutations = new ArrayList<>();
+  private final Consumer<String> damageListener;
+  private final List<Mutation> mutations = new ArrayList<>();
 
-  CheckpointWriter(Engine engine, KeyRows keyRows) {
+  CheckpointWriter(Engine engine, Consumer<String> damageListener) {
     this.engine = engine;
-    this.keyRows = keyRows;
+    this.damageListener = damageListener;
   }
 
   /** Writes each changed row once, in key order, atomically with {@code stateMutations}. */
@@ -38,41 +33,15 @@ final class CheckpointWriter {
     }
     changes.stateRows().addMutations(mutations);
     mutations.addAll(stateMutations);
-    writeMutations();
-  }
-
-  /**
-   * Replaces the base records of the keys whose patches {@link #writeChanges} made too large. That
-   * changes no key's state, so it needs no atomicity and can bound its memory.
-   */
-  void rebaseRecords() {
-    long batchBytes = 0;
-    for (OversizedPatch patch : oversizedPatches) {
-      byte[] record = readIntactRecord(patch);
-      if (record != null) {
-        byte[] rowKey = RowKeys.encodeKey(patch.key);
-        mutations.add(new Mutation.Put(Family.RECORDS, rowKey, record));
-        putMetadata(rowKey, MetadataRow.createUnpatched(patch.metadata, record));
-        batchBytes += record.length;
-      }
-      if (batchBytes >= MAX_REBASE_BATCH_BYTES) {
-        writeMutations();
-        batchBytes = 0;
-      }
-    }
-    writeMutations();
+    engine.writeBatch(mutations);
   }
 
   private void addKeyMutations(KeyChange change) {
     byte[] rowKey = RowKeys.encodeKey(change.key());
     KeyMetadata metadata = change.metadata();
     if (metadata != null) {
-      MetadataRow row = mergeRow(change, metadata, rowKey);
-      putMetadata(rowKey, row);
-      if (MetadataRow.hasRecordRow(metadata)
-          && row.payload().length > MetadataRow.getMaxPatchBytes(metadata.recordBytes())) {
-        oversizedPatches.add(new OversizedPatch(change.key(), metadata));
-      }
+      byte[] row = mergeRow(change, metadata, rowKey).encodeRow(rowKey);
+      mutations.add(new Mutation.Put(Family.METADATA, rowKey, row));
     } else if (change.hasStoredRow()) {
       mutations.add(new Mutation.Delete(Family.METADATA, rowKey));
     }
@@ -85,41 +54,16 @@ final class CheckpointWriter {
 
   /**
    * A damaged row stays damaged: without its patch, the record does not match the hash in its new
-   * metadata. The next uncached read or scrub reports that, and the checkpoint need not fail.
+   * metadata. So no read returns it, and the checkpoint need not fail.
    */
   private MetadataRow mergeRow(KeyChange change, KeyMetadata metadata, byte[] rowKey) {
     try {
       return change.mergeRow(
-          rowKey, change.needsStoredRows() ? engine.getValue(Family.METADATA, rowKey) : null);
+          rowKey, change.needsStoredRow() ? engine.getValue(Family.METADATA, rowKey) : null);
     } catch (DamagedDataException exception) {
-      logDamage(exception);
+      LOGGER.error("A checkpoint found a damaged row: {}", exception.getMessage());
+      damageListener.accept(String.valueOf(exception.getMessage()));
       return MetadataRow.createUnpatched(metadata, null);
     }
-  }
-
-  private byte @Nullable [] readIntactRecord(OversizedPatch patch) {
-    try {
-      KeyState state = keyRows.findCachedState(patch.key, patch.metadata);
-      state = state != null ? state : keyRows.readState(engine, patch.key);
-      return state == null ? null : state.record();
-    } catch (DamagedDataException exception) {
-      logDamage(exception);
-      return null;
-    }
-  }
-
-  private void putMetadata(byte[] rowKey, MetadataRow row) {
-    mutations.add(new Mutation.Put(Family.METADATA, rowKey, row.encodeRow(rowKey)));
-  }
-
-  private void writeMutations() {
-    if (!mutations.isEmpty()) {
-      engine.writeBatch(mutations);
-      mutations = new ArrayList<>();
-    }
-  }
-
-  private static void logDamage(DamagedDataException exception) {
-    LOGGER.error("A checkpoint found a damaged row: {}", exception.getMessage());
   }
 }

@@ -126,12 +126,10 @@ final class Checkpointer {
 
   private void writeFrozenChanges(Checkpoint checkpoint) {
     unwrittenCheckpoint = checkpoint;
-    CheckpointWriter writer = writerFactory.get();
-    writer.writeChanges(checkpoint.changes, checkpoint.stateMutations);
+    writerFactory.get().writeChanges(checkpoint.changes, checkpoint.stateMutations);
     unwrittenCheckpoint = null;
     synchronized (partitionLock) {
       buffer.dropFrozenChanges();
     }
-    writer.rebaseRecords();
   }
 }

@@ -5,7 +5,6 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.storage.DifferenceFormat.ChunkType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -162,7 +161,7 @@ final class DifferenceExporter implements DatabaseExporter {
         lastKey = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
         MetadataRow row = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!isChanged(lastKey.getLeaf(), row.metadata())) {
-          fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row.metadata()));
+          fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row));
         } else if (row.metadata().recordBytes() > MAX_VALUE_BYTES) {
           return null;
         } else {
@@ -180,22 +179,26 @@ final class DifferenceExporter implements DatabaseExporter {
     return chunk;
   }
 
+  /** Sends the base and the patch of each key, because the receiver must have the same base. */
   private void writeStates(EngineView view, List<ChangedKey> changedKeys, ByteWriter chunk) {
-    var states = new KeyState[changedKeys.size()];
+    byte[] @Nullable [] bases = new byte[changedKeys.size()][];
     view.runReads(
-        states.length,
+        bases.length,
         index -> {
           ChangedKey changed = changedKeys.get(index);
-          states[index] =
-              changed.row.assembleState(
-                  changed.key,
-                  MetadataRow.hasRecordRow(changed.row.metadata())
-                      ? view.getValue(Family.RECORDS, RowKeys.encodeKey(changed.key))
-                      : null);
+          if (MetadataRow.hasRecordRow(changed.row.metadata())) {
+            bases[index] = view.getValue(Family.RECORDS, RowKeys.encodeKey(changed.key));
+          }
+          // Fails for a damaged record, which must not spread.
+          var _ = changed.row.assembleState(changed.key, bases[index]);
         });
-    for (int index = 0; index < states.length; index++) {
-      states[index].metadata().writeTo(changedKeys.get(index).key.writeTo(chunk));
-      chunk.writeNullableBytes(states[index].record());
+    for (int index = 0; index < bases.length; index++) {
+      ChangedKey changed = changedKeys.get(index);
+      changed
+          .key
+          .writeTo(chunk)
+          .writeSizedBytes(changed.row.encodeRow(RowKeys.encodeKey(changed.key)));
+      chunk.writeNullableBytes(bases[index]);
     }
   }
 

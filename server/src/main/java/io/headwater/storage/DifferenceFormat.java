@@ -3,7 +3,6 @@ package io.headwater.storage;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ final class DifferenceFormat {
     FILES,
     /**
      * The next key range: its last key, or null at the partition's end; a list of fingerprints; and
-     * then keys, each with its metadata and nullable record.
+     * then keys, each with its METADATA row and its nullable base record.
      */
     KEYS,
     /** A {@link Table}, and then keys with their values. */
@@ -52,11 +51,14 @@ final class DifferenceFormat {
     return new ByteWriter(Long.BYTES).writeLong(chunkNumber).getBuffer();
   }
 
-  /** Unlike the hash tree, this covers tombstones, origins and transaction bounds. */
-  static long computeFingerprint(byte[] rowKey, KeyMetadata metadata) {
+  /**
+   * Unlike the hash tree, this covers tombstones, transaction bounds and bases. A rollback can
+   * restore a version with another base.
+   */
+  static long computeFingerprint(byte[] rowKey, MetadataRow row) {
     ByteWriter input = new ByteWriter(rowKey.length + 64);
-    metadata.writeTo(input);
-    input.writeBytes(rowKey);
+    row.metadata().writeTo(input);
+    input.writeInt(row.baseId()).writeBytes(rowKey);
     return Hashing.xxh3_64().hashBytesToLong(input.getBuffer(), 0, input.getLength());
   }
 }

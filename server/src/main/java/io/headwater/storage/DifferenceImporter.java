@@ -24,6 +24,17 @@ import org.slf4j.LoggerFactory;
  * Confined to the partition's thread.
  */
 final class DifferenceImporter {
+  /** The rows of a key at the sender; {@code recordRow} is its value in the RECORDS family. */
+  private record ReceivedKey(MetadataRow row, byte @Nullable [] recordRow) {
+    KeyWrite createWrite(Key key, @Nullable KeyMetadata previous) {
+      if (row.metadata().isTombstone()) {
+        return KeyWrite.createWhole(key, previous, new KeyState(row.metadata(), null));
+      }
+      byte[] base = recordRow != null ? recordRow : row.payload();
+      return new KeyWrite(key, previous, row.metadata(), base, row.getBasePatch(), null, null);
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DifferenceImporter.class);
 
   /** The size of a chunk does not bound the number of keys that it removes. */
@@ -97,12 +108,11 @@ final class DifferenceImporter {
   private void applyKeys(ByteReader content) {
     Key lastKey = content.readNullable(Key::readFrom);
     LongSet fingerprints = new LongOpenHashSet(content.readList(ByteReader::readLong));
-    Map<Key, KeyState> states = new LinkedHashMap<>();
+    Map<Key, ReceivedKey> states = new LinkedHashMap<>();
     while (content.getRemaining() > 0) {
-      states.put(
-          Key.readFrom(content),
-          new KeyState(
-              KeyMetadata.readFrom(content), content.readNullable(ByteReader::readSizedBytes)));
+      Key key = Key.readFrom(content);
+      MetadataRow row = MetadataRow.decodeRow(RowKeys.encodeKey(key), content.readSizedBytes());
+      states.put(key, new ReceivedKey(row, content.readNullable(ByteReader::readSizedBytes)));
     }
     receivedKeyCount += states.size();
     byte[] endRowKey =
@@ -122,16 +132,19 @@ final class DifferenceImporter {
   }
 
   /** Empties {@code fingerprints} and changes {@code states}. */
-  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, KeyState> states) {
+  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, ReceivedKey> states) {
     StoreBatch batch = store.beginBatch();
     try (EnginePartitionSnapshot snapshot = store.openSnapshot();
         EngineView.Cursor cursor = snapshot.openRowCursor(Family.METADATA, nextRowKey, endRowKey)) {
       while (cursor.advanceRow()) {
-        KeyMetadata previous = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
+        MetadataRow previous = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!fingerprints.remove(DifferenceFormat.computeFingerprint(cursor.getKey(), previous))) {
           Key key = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
-          KeyState next = states.remove(key);
-          batch.changeKey(key, previous, next, null);
+          ReceivedKey next = states.remove(key);
+          batch.changeKey(
+              next == null
+                  ? KeyWrite.createWhole(key, previous.metadata(), null)
+                  : next.createWrite(key, previous.metadata()));
           if (next == null && ++removedKeyCount % MAX_BATCH_REMOVAL_COUNT == 0) {
             batch.commit(null);
             batch = store.beginBatch();
@@ -144,8 +157,8 @@ final class DifferenceImporter {
           "it lacks %d keys below the versions of their leaves, so it needs all files"
               .formatted(fingerprints.size()));
     }
-    for (Map.Entry<Key, KeyState> added : states.entrySet()) {
-      batch.changeKey(added.getKey(), null, added.getValue(), null);
+    for (Map.Entry<Key, ReceivedKey> added : states.entrySet()) {
+      batch.changeKey(added.getValue().createWrite(added.getKey(), null));
     }
     batch.commit(null);
   }

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.hashtree.HashTree;
 import io.headwater.hashtree.TreeSummary;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -53,6 +54,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final AtomicLong deletedBytes = new AtomicLong();
 
   private boolean spaceReclaimed;
+  private volatile @Nullable String checkpointDamage;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
@@ -77,7 +79,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             scheduler,
             this,
             this::encodeState,
-            () -> new CheckpointWriter(engine, keyRows));
+            () -> new CheckpointWriter(engine, damage -> checkpointDamage = damage));
     scheduler.addPartition(checkpointer);
   }
 
@@ -158,6 +160,16 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public @Nullable KeyState findCachedState(Key key) {
+    return keyRows.findCachedState(key);
+  }
+
+  @Override
+  public BasePatch getBasePatch(Key key) {
+    return keyRows.getBasePatch(key);
+  }
+
+  @Override
   public @Nullable KeyMetadata findCachedMetadata(Key key) {
     return keyRows.findCachedMetadata(key);
   }
@@ -184,7 +196,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public @Nullable String getDamage() {
-    return engine.getDamage();
+    String damage = engine.getDamage();
+    return damage != null ? damage : checkpointDamage;
   }
 
   @Override
@@ -324,6 +337,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
           buffer.publishBatch(null, QueueRange.EMPTY);
           treeLog.clear();
           indexes.resetHeads();
+          checkpointDamage = null;
           keyCount = 0;
           tombstoneBytes = 0;
           Arrays.fill(groupTombstoneBytes, 0);
@@ -402,17 +416,18 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
    */
   final class Batch implements StoreBatch {
     private final List<Runnable> steps = new ArrayList<>();
-    private final List<KeyRows.Update> updates = new ArrayList<>();
+    private final List<KeyWrite> writes = new ArrayList<>();
     private QueueRange queueRange = getQueueRange();
     private long keyCountChange;
     private long tombstoneBytesChange;
     private long batchDeletedBytes;
 
     @Override
-    public void changeKey(
-        Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
-      KeyMetadata metadata = next == null ? null : next.metadata();
-      updates.add(new KeyRows.Update(key, previous, next));
+    public void changeKey(KeyWrite write) {
+      Key key = write.key();
+      KeyMetadata previous = write.previous();
+      KeyMetadata metadata = write.next();
+      writes.add(write);
       countKey(key, previous, -1);
       countKey(key, metadata, 1);
       if (previous != null && (metadata == null || metadata.isTombstone())) {
@@ -420,7 +435,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       }
       steps.add(
           () -> {
-            buffer.changeKey(key, previous, next, delta);
+            buffer.changeKey(write);
             indexes.changeKey(key, previous, metadata);
             tree.changeKey(key, previous, metadata);
             treeLog.markLeafChanged(key.getLeaf());
@@ -480,14 +495,14 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         long previousBytes = buffer.getCheckpointBytes();
         queueRange = getQueueRange();
         steps.forEach(Runnable::run);
-        keyRows.commitUpdates(updates, () -> buffer.publishBatch(nextHeader, queueRange));
+        keyRows.commitWrites(writes, () -> buffer.publishBatch(nextHeader, queueRange));
         keyCount += keyCountChange;
         tombstoneBytes += tombstoneBytesChange;
         deletedBytes.addAndGet(batchDeletedBytes);
         checkpointer.onBatchPublished();
         addedBytes = Math.max(0, buffer.getCheckpointBytes() - previousBytes);
       }
-      checkpointer.enforceBounds(updates.size());
+      checkpointer.enforceBounds(writes.size());
       engine.throttleCommit(addedBytes);
     }
 

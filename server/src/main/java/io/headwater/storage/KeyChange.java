@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadata null if the key is removed
  * @param baseRecord the last whole record among the changes; null if there is none
- * @param baseId the {@link MetadataRow#baseId} of {@code baseRecord}
- * @param patches lead from {@code baseRecord}, or else from the stored record, to the current one
+ * @param baseId the {@link MetadataRow#baseId}, unless the change {@link #needsStoredRow}
+ * @param patches lead to the current record, from the base or from the stored record
+ * @param storedChecksum if not null, {@code patches} start at the stored record, whose hash must
+ *     have this checksum
  * @param hasStoredRow whether the key had a METADATA row before the changes
  * @param hasStoredRecordRow whether it had a RECORDS row
  */
@@ -24,11 +26,17 @@ record KeyChange(
     byte @Nullable [] baseRecord,
     int baseId,
     List<byte[]> patches,
+    @Nullable Integer storedChecksum,
     boolean hasStoredRow,
     boolean hasStoredRecordRow) {
-  /** Returns whether the merge methods use their stored value. */
-  boolean needsStoredRows() {
-    return baseRecord == null && !patches.isEmpty();
+  /** Returns whether {@link #mergeRow} uses its stored value. */
+  boolean needsStoredRow() {
+    return storedChecksum != null;
+  }
+
+  /** Returns whether {@link #mergeValue} uses its stored value. */
+  boolean needsStoredValue(Family family) {
+    return family == Family.METADATA ? needsStoredRow() : baseRecord == null && !patches.isEmpty();
   }
 
   /** Returns the key's value in the METADATA or RECORDS family, or null if it has none. */
@@ -39,7 +47,9 @@ record KeyChange(
     if (family == Family.METADATA) {
       return mergeRow(rowKey, storedValue).encodeRow(rowKey);
     }
-    return needsStoredRows() ? storedValue : MetadataRow.hasRecordRow(metadata) ? baseRecord : null;
+    return needsStoredValue(family)
+        ? storedValue
+        : MetadataRow.hasRecordRow(metadata) ? baseRecord : null;
   }
 
   /** Returns the row of a key that is not removed, or throws {@link DamagedDataException}. */
@@ -50,10 +60,15 @@ record KeyChange(
     }
     int nextBaseId = baseId;
     List<byte[]> allPatches = new ArrayList<>(patches.size() + 1);
-    if (needsStoredRows()) {
+    if (storedChecksum != null) {
       MetadataRow stored = storedValue == null ? null : MetadataRow.decodeRow(rowKey, storedValue);
       if (stored == null || !MetadataRow.hasRecordRow(stored.metadata())) {
         throw new DamagedDataException("key=%s has a patch but no stored record".formatted(key));
+      }
+      if (stored.metadata().hash().getChecksum() != storedChecksum) {
+        throw new DamagedDataException(
+            "key=%s is stored at version=%s, which its patch does not follow"
+                .formatted(key, stored.metadata().version()));
       }
       nextBaseId = stored.baseId();
       if (stored.payload().length > 0) {

@@ -2,14 +2,14 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.delta.Patches;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * varint       address of the previous entry with the same key hash, or 0
  * 1 byte       flags
- * varint       size of the key's patches since its last whole record, this entry's included
+ * varint       address of the key's last base record in this log, or 0
  * sized bytes  encoded key
  * metadata     unless the key is removed
- * payload      a sized patch, a record that fits a metadata row, or the address of a larger record
+ * payload      a record that fits a metadata row; or the base identifier and a sized patch from
+ *              the base; or the checksum of the previous record and a sized increment
  * </pre>
  */
 final class KeyChangeLog {
@@ -37,16 +38,23 @@ final class KeyChangeLog {
   /** An earlier entry with the same hash has another key. */
   private static final int COLLISION_FLAG = 8;
 
+  private static final int PATCH_FLAG = 16;
+  private static final int INCREMENT_FLAG = 32;
+
+  private static final long NO_BASE = 0;
+
   /** The approximate heap size of a key's mutation in a checkpoint, without key and patch. */
   private static final int MUTATION_BYTES = 128;
 
   private final ByteArena arena = new ByteArena();
   private final HashIndex index = new HashIndex();
+  private final ByteWriter entryWriter = new ByteWriter();
   private long checkpointBytes;
 
-  /** Appends a change with the parameters of {@link StoreBatch#changeKey}. */
-  void appendChange(
-      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
+  void appendChange(KeyWrite write) {
+    Key key = write.key();
+    KeyMetadata previous = write.previous();
+    KeyMetadata next = write.next();
     long headAddress = index.getAddress(key.getHash());
     Entry head = readEntry(headAddress);
     Entry earlier = findEntry(head, key, Long.MAX_VALUE);
@@ -58,28 +66,41 @@ final class KeyChangeLog {
     if (head != null && (head.hasFlag(COLLISION_FLAG) || !head.hasKey(key))) {
       flags |= COLLISION_FLAG;
     }
-    byte[] record = next == null ? null : next.record();
-    int earlierPatchBytes = earlier == null ? 0 : earlier.patchBytes;
-    byte[] patch = record == null ? null : createPatch(previous, record, delta, earlierPatchBytes);
-
-    ByteWriter writer = new ByteWriter(192 + key.getBytes().length);
-    writer.writeVarint(headAddress).writeByte(flags | (next == null ? REMOVED_FLAG : 0));
-    writer.writeVarint(patch == null ? 0 : earlierPatchBytes + patch.length);
-    key.writeTo(writer);
-    if (next != null) {
-      next.metadata().writeTo(writer);
+    byte[] base = write.base();
+    BasePatch patch = write.patch();
+    // Only the first increment of a key would make the checkpoint read its row.
+    byte[] increment = earlier == null && patch != null ? null : write.increment();
+    if (increment != null) {
+      flags |= INCREMENT_FLAG;
+    } else if (patch != null && !patch.isEmpty()) {
+      flags |= PATCH_FLAG;
     }
-    if (record != null && patch != null) {
-      writer.writeSizedBytes(patch);
-      checkpointBytes += earlier == null ? MetadataRow.getMaxPatchBytes(record.length) : 0;
-    } else if (record != null && record.length > MetadataRow.MAX_INLINE_BYTES) {
-      writer.writeVarint(arena.adoptArray(record));
-    } else if (record != null) {
-      writer.writeBytes(record);
+    long baseAddress = NO_BASE;
+    if (MetadataRow.hasRecordRow(next)) {
+      baseAddress =
+          base != null ? arena.adoptArray(base) : earlier != null ? earlier.baseAddress : NO_BASE;
+    }
+
+    entryWriter.clear();
+    entryWriter.writeVarint(headAddress).writeByte(flags | (next == null ? REMOVED_FLAG : 0));
+    key.writeTo(entryWriter.writeVarint(baseAddress));
+    if (next != null) {
+      next.writeTo(entryWriter);
+    }
+    if (increment != null) {
+      KeyMetadata replaced = Objects.requireNonNull(previous);
+      entryWriter.writeInt(replaced.hash().getChecksum()).writeSizedBytes(increment);
+      checkpointBytes += increment.length;
+      checkpointBytes += earlier == null ? MetadataRow.getMaxPatchBytes(replaced.recordBytes()) : 0;
+    } else if (patch != null && !patch.isEmpty()) {
+      entryWriter.writeInt(patch.baseId()).writeSizedBytes(patch.bytes());
+      checkpointBytes += patch.bytes().length;
+    } else if (base != null && baseAddress == NO_BASE) {
+      entryWriter.writeBytes(base);
     }
     checkpointBytes += earlier == null ? MUTATION_BYTES + key.getBytes().length : 0;
-    checkpointBytes += patch != null ? patch.length : record != null ? record.length : 0;
-    index.putAddress(key.getHash(), arena.appendBytes(writer));
+    checkpointBytes += base == null ? 0 : base.length;
+    index.putAddress(key.getHash(), arena.appendBytes(entryWriter));
   }
 
   /** Returns an address above those of all entries so far. Only for the appending thread. */
@@ -113,20 +134,36 @@ final class KeyChangeLog {
     if (newest == null) {
       return null;
     }
-    List<byte[]> patches = new ArrayList<>();
-    Entry entry = newest;
-    while (entry != null && entry.patchBytes > 0) {
-      patches.add(entry.readPatch());
+    List<byte[]> patches = new ArrayList<>(2);
+    int baseId = 0;
+    Integer storedChecksum = null;
+    for (Entry entry = newest; entry != null; ) {
+      if (!entry.hasFlag(PATCH_FLAG | INCREMENT_FLAG)) {
+        KeyMetadata metadata = entry.readMetadata();
+        baseId = metadata == null ? 0 : MetadataRow.computeBaseId(metadata);
+        break;
+      }
+      ByteReader payload = entry.openPayloadReader();
+      int checksum = payload.readInt();
+      patches.add(payload.readSizedBytes());
+      if (entry.hasFlag(PATCH_FLAG)) {
+        baseId = checksum;
+        break;
+      }
       entry = findEntry(readEntry(entry.previousAddress), key, endAddress);
+      if (entry == null) {
+        storedChecksum = checksum;
+      }
     }
     Collections.reverse(patches);
-    KeyMetadata base = entry == null ? null : entry.readMetadata();
+    KeyMetadata metadata = newest.readMetadata();
     return new KeyChange(
         key,
-        newest.readMetadata(),
-        entry == null ? null : entry.readRecord(),
-        base == null ? 0 : MetadataRow.computeBaseId(base),
+        metadata,
+        newest.readBase(metadata),
+        baseId,
         patches,
+        storedChecksum,
         newest.hasFlag(STORED_ROW_FLAG),
         newest.hasFlag(STORED_RECORD_ROW_FLAG));
   }
@@ -152,23 +189,6 @@ final class KeyChangeLog {
     };
   }
 
-  /**
-   * Returns null if the whole record must be stored. A key's patches take at most the size of its
-   * record, which bounds the time of a read.
-   */
-  private static byte @Nullable [] createPatch(
-      @Nullable KeyMetadata previous, byte[] record, byte @Nullable [] delta, int earlierBytes) {
-    if (previous == null
-        || delta == null
-        || !MetadataRow.hasRecordRow(previous)
-        || record.length <= MetadataRow.MAX_INLINE_BYTES
-        || delta.length > MetadataRow.getMaxPatchBytes(record.length)
-        || earlierBytes > record.length) {
-      return null;
-    }
-    return Patches.createPatch(previous.recordBytes(), delta, record);
-  }
-
   private @Nullable Entry findEntry(@Nullable Entry first, Key key, long endAddress) {
     Entry entry = first;
     while (entry != null && (entry.address >= endAddress || !entry.hasKey(key))) {
@@ -186,7 +206,7 @@ final class KeyChangeLog {
     private final long address;
     private final long previousAddress;
     private final int flags;
-    private final int patchBytes;
+    private final long baseAddress;
     private final byte[] block;
     private final int keyOffset;
     private final int keyEnd;
@@ -196,7 +216,7 @@ final class KeyChangeLog {
       ByteReader reader = arena.openReader(address);
       previousAddress = reader.readVarint();
       flags = reader.readByte();
-      patchBytes = reader.readVarintAsInt();
+      baseAddress = reader.readVarint();
       block = reader.getBuffer();
       keyOffset = reader.skipBytes(reader.readVarintAsInt());
       keyEnd = reader.getOffset();
@@ -218,21 +238,19 @@ final class KeyChangeLog {
       return hasFlag(REMOVED_FLAG) ? null : KeyMetadata.readFrom(openReaderAfterKey());
     }
 
-    private byte[] readPatch() {
+    private ByteReader openPayloadReader() {
       ByteReader reader = openReaderAfterKey();
       var _ = KeyMetadata.readFrom(reader);
-      return reader.readSizedBytes();
+      return reader;
     }
 
-    private byte @Nullable [] readRecord() {
-      ByteReader reader = openReaderAfterKey();
-      KeyMetadata metadata = hasFlag(REMOVED_FLAG) ? null : KeyMetadata.readFrom(reader);
-      if (metadata == null || metadata.isTombstone()) {
-        return null;
+    private byte @Nullable [] readBase(@Nullable KeyMetadata metadata) {
+      if (baseAddress != NO_BASE) {
+        return arena.getArray(baseAddress);
       }
-      return MetadataRow.hasRecordRow(metadata)
-          ? arena.getArray(reader.readVarint())
-          : reader.readBytes(metadata.recordBytes());
+      return metadata == null || metadata.isTombstone() || MetadataRow.hasRecordRow(metadata)
+          ? null
+          : openPayloadReader().readBytes(metadata.recordBytes());
     }
 
     private ByteReader openReaderAfterKey() {

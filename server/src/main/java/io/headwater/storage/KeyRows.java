@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * methods run on the partition's thread.
  */
 final class KeyRows {
-  /** See {@link StoreBatch#changeKey}. */
-  record Update(Key key, @Nullable KeyMetadata previous, @Nullable KeyState next) {}
+  /**
+   * The result of a read.
+   *
+   * @param patch null unless this read has verified it against the base and the hash
+   */
+  private record LoadedState(KeyState state, @Nullable BasePatch patch) {}
 
   private final WriteBuffer buffer;
   private final RecordCache cache;
@@ -39,7 +45,7 @@ final class KeyRows {
 
   @Nullable KeyState getState(Key key) {
     KeyState state = findCachedState(key);
-    return state != null ? state : loadState(key, false);
+    return state != null ? state : loadState(key, /* absenceCached= */ false);
   }
 
   byte @Nullable [] findCachedRecord(Key key) {
@@ -55,8 +61,21 @@ final class KeyRows {
     if (record != null || getShard(key).isMissing(cacheOwner, key)) {
       return record;
     }
-    KeyState state = loadState(key, true);
+    KeyState state = loadState(key, /* absenceCached= */ true);
     return state == null ? null : state.record();
+  }
+
+  /** See {@link PartitionStore#getBasePatch}. */
+  BasePatch getBasePatch(Key key) {
+    BasePatch patch = getShard(key).getBasePatch(cacheOwner, key);
+    if (patch != null) {
+      return patch;
+    }
+    LoadedState loaded = loadRows(key, /* absenceCached= */ false, /* cacheUsed= */ false);
+    if (loaded == null) {
+      throw new DamagedDataException("key=%s has lost its record".formatted(key));
+    }
+    return Objects.requireNonNull(loaded.patch);
   }
 
   @Nullable KeyMetadata getMetadata(Key key) {
@@ -81,7 +100,8 @@ final class KeyRows {
   }
 
   @Nullable KeyState findCachedState(Key key) {
-    return getShard(key).getState(cacheOwner, key);
+    KeyState state = getShard(key).getState(cacheOwner, key);
+    return state == null || state.record() != null ? state : findLargeState(state.metadata());
   }
 
   /** Returns the cached state of {@code key} if it has {@code metadata}. */
@@ -92,50 +112,38 @@ final class KeyRows {
 
   /** Takes the record from the cache if that holds the version in {@code view}. */
   @Nullable KeyState readState(EngineView view, Key key) {
-    // The row of a buffered change is composed of all its patches, which a cached record replaces.
-    KeyChangeLog.Entry entry =
-        view instanceof BufferedView buffered ? buffered.findBufferedEntry(key) : null;
-    KeyMetadata metadata = entry == null ? null : entry.readMetadata();
-    KeyState largeState = metadata == null ? null : findLargeState(metadata);
-    if (largeState != null) {
-      return largeState;
-    }
-    byte[] rowKey = RowKeys.encodeKey(key);
-    byte[] value = view.getValue(Family.METADATA, rowKey);
-    if (value == null) {
-      return null;
-    }
-    MetadataRow row = MetadataRow.decodeRow(rowKey, value);
-    KeyState state = findCachedState(key, row.metadata());
-    return state != null ? state : assembleState(view, key, rowKey, row);
+    LoadedState loaded = readRows(view, key, /* cacheUsed= */ true);
+    return loaded == null ? null : loaded.state;
   }
 
-  /** Runs {@code publication}, which shows {@code updates}. Keys that were cached stay cached. */
-  void commitUpdates(List<Update> updates, Runnable publication) {
-    Map<Key, @Nullable KeyState> cachedKeys = new LinkedHashMap<>();
-    for (Update update : updates) {
-      // Another thread may have evicted the entry since an earlier update of the same key.
-      if (getShard(update.key).invalidateEntry(cacheOwner, update.key)
-          || cachedKeys.containsKey(update.key)) {
-        cachedKeys.put(update.key, update.next);
+  /** Runs {@code publication}, which shows {@code writes}. Keys that were cached stay cached. */
+  void commitWrites(List<KeyWrite> writes, Runnable publication) {
+    Map<Key, KeyWrite> cachedKeys = new LinkedHashMap<>();
+    for (KeyWrite write : writes) {
+      // Another thread may have evicted the entry since an earlier write of the same key.
+      if (getShard(write.key()).invalidateEntry(cacheOwner, write.key())
+          || cachedKeys.containsKey(write.key())) {
+        cachedKeys.put(write.key(), write);
       }
-      if (update.previous != null
-          && isLarge(update.previous.recordBytes())
-          && cache.getLargeRecords().removeValue(update.previous.hash())
-          && update.next != null) {
-        cacheIfLarge(update.next);
+      if (write.previous() != null
+          && isLarge(write.previous().recordBytes())
+          && cache.getLargeRecords().removeValue(write.previous().hash())
+          && write.next() != null) {
+        cacheIfLarge(write.next(), write.record());
       }
     }
     publication.run();
     cachedKeys.forEach(
-        (key, state) -> {
-          if (state != null && fitsShard(state)) {
-            getShard(key).putState(cacheOwner, key, state, () -> true);
+        (key, write) -> {
+          if (write.next() != null && write.record() != null && write.patch() != null) {
+            getShard(key)
+                .putRecord(
+                    cacheOwner, key, write.next(), write.record(), write.patch(), () -> true);
           }
         });
   }
 
-  /** Call this after any key may have changed without {@link #commitUpdates}. */
+  /** Call this after any key may have changed without {@link #commitWrites}. */
   void abandonCachedEntries() {
     cacheOwner = cache.createOwner();
   }
@@ -149,41 +157,65 @@ final class KeyRows {
   }
 
   private @Nullable KeyState loadState(Key key, boolean absenceCached) {
+    LoadedState loaded = loadRows(key, absenceCached, /* cacheUsed= */ true);
+    return loaded == null ? null : loaded.state;
+  }
+
+  private @Nullable LoadedState loadRows(Key key, boolean absenceCached, boolean cacheUsed) {
     int owner = cacheOwner;
     BooleanSupplier unchanged = buffer.watchKey(key);
-    KeyState state;
+    LoadedState loaded;
     try {
-      state = readState(buffer.getCurrentView(), key);
+      loaded = readRows(buffer.getCurrentView(), key, cacheUsed);
     } catch (DamagedDataException exception) {
       // A checkpoint during the read looks like damage. In a snapshot only real damage does.
       try (WriteBuffer.Snapshot snapshot = buffer.openSnapshot()) {
-        state = readState(snapshot.view, key);
+        loaded = readRows(snapshot.view, key, cacheUsed);
       }
     }
-    if (state != null && fitsShard(state)) {
-      getShard(key).putState(owner, key, state, unchanged);
-    } else if (absenceCached && (state == null || state.record() == null)) {
-      getShard(key).putState(owner, key, null, unchanged);
+    byte[] record = loaded == null ? null : loaded.state.record();
+    if (loaded != null && record != null && loaded.patch != null) {
+      getShard(key).putRecord(owner, key, loaded.state.metadata(), record, loaded.patch, unchanged);
+    } else if (absenceCached && record == null) {
+      getShard(key).putAbsence(owner, key, unchanged);
     }
-    return state;
+    return loaded;
   }
 
   private CacheShard getShard(Key key) {
     return cache.getShard(key.getLookupHash());
   }
 
-  private KeyState assembleState(EngineView view, Key key, byte[] rowKey, MetadataRow row) {
-    KeyMetadata metadata = row.metadata();
-    KeyState cachedState = findLargeState(metadata);
+  private @Nullable LoadedState readRows(EngineView view, Key key, boolean cacheUsed) {
+    // The row of a buffered change is composed of its patches, which a cached record replaces.
+    KeyChangeLog.Entry entry =
+        cacheUsed && view instanceof BufferedView buffered ? buffered.findBufferedEntry(key) : null;
+    KeyMetadata bufferedMetadata = entry == null ? null : entry.readMetadata();
+    KeyState cachedState = bufferedMetadata == null ? null : findLargeState(bufferedMetadata);
     if (cachedState != null) {
-      return cachedState;
+      return new LoadedState(cachedState, null);
+    }
+    byte[] rowKey = RowKeys.encodeKey(key);
+    byte[] value = view.getValue(Family.METADATA, rowKey);
+    if (value == null) {
+      return null;
+    }
+    MetadataRow row = MetadataRow.decodeRow(rowKey, value);
+    KeyMetadata metadata = row.metadata();
+    if (cacheUsed) {
+      cachedState =
+          isLarge(metadata.recordBytes())
+              ? findLargeState(metadata)
+              : findCachedState(key, metadata);
+    }
+    if (cachedState != null) {
+      return new LoadedState(cachedState, null);
     }
     RequestBudget.getCurrent().reserveBytes(metadata.recordBytes());
-    boolean hasRecordRow = MetadataRow.hasRecordRow(metadata);
-    KeyState state =
-        row.assembleState(key, hasRecordRow ? view.getValue(Family.RECORDS, rowKey) : null);
-    cacheIfLarge(state);
-    return state;
+    byte[] base = MetadataRow.hasRecordRow(metadata) ? view.getValue(Family.RECORDS, rowKey) : null;
+    KeyState state = row.assembleState(key, base);
+    cacheIfLarge(metadata, state.record());
+    return new LoadedState(state, row.getBasePatch());
   }
 
   private @Nullable KeyState findLargeState(KeyMetadata metadata) {
@@ -192,18 +224,13 @@ final class KeyRows {
     return record == null ? null : new KeyState(metadata, record);
   }
 
-  private void cacheIfLarge(KeyState state) {
-    byte[] record = state.record();
+  private void cacheIfLarge(KeyMetadata metadata, byte @Nullable [] record) {
     if (record != null && isLarge(record.length)) {
-      cache.getLargeRecords().putValue(state.metadata().hash(), record);
+      cache.getLargeRecords().putValue(metadata.hash(), record);
     }
   }
 
   private static boolean isLarge(int recordBytes) {
     return recordBytes >= Records.MIN_LARGE_BYTES;
-  }
-
-  private static boolean fitsShard(KeyState state) {
-    return state.record() != null && !isLarge(state.metadata().recordBytes());
   }
 }

@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.Deltas;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -69,6 +70,10 @@ public record MetadataRow(KeyMetadata metadata, int baseId, byte[] payload) {
 
   static KeyMetadata decodeMetadata(byte[] rowKey, byte[] value) {
     return KeyMetadata.readFrom(RowChecksums.verifyChecksum(rowKey, value));
+  }
+
+  BasePatch getBasePatch() {
+    return new BasePatch(baseId, hasPatch() ? payload : NO_PAYLOAD);
   }
 
   boolean hasPatch() {

@@ -1,8 +1,10 @@
 package io.headwater.storage;
 
 import io.headwater.hashtree.TreeSummary;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,15 @@ public interface PartitionStore extends PartitionView {
   /** Like {@link #findCachedRecord}, for the metadata of a key that has a record. */
   @Nullable KeyMetadata findCachedMetadata(Key key);
 
+  /** Returns the state of {@code key} if its record is in memory. Thread-safe. */
+  @Nullable KeyState findCachedState(Key key);
+
+  /**
+   * Returns the patch of {@code key}, which must have a record. Unless it is cached, this reads the
+   * record, because other replicas will store the result without a check.
+   */
+  BasePatch getBasePatch(Key key);
+
   /**
    * Returns whether cache misses currently wait for the device. Otherwise {@link #prefetchKeys}
    * costs more in thread wakeups than it saves. Thread-safe.
@@ -56,7 +67,7 @@ public interface PartitionStore extends PartitionView {
     return 64 + 2L * key.getBytes().length;
   }
 
-  /** See {@link Engine#getDamage}. Thread-safe. */
+  /** Returns the damage that a checkpoint or the {@link Engine} has found, or null. Thread-safe. */
   @Nullable String getDamage();
 
   /** Thread-safe. */

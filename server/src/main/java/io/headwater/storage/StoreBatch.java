@@ -1,21 +1,11 @@
 package io.headwater.storage;
 
-import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to one partition that take effect together, in the order of the calls. */
 public interface StoreBatch {
-  /**
-   * Replaces the state of {@code key}, and updates the hash tree, the counters and the indexes.
-   *
-   * @param previous the key's metadata before this change, earlier changes of the batch included
-   * @param next null removes the key without a tombstone
-   * @param delta if not null, the delta from the previous record to the next one
-   */
-  void changeKey(
-      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta);
+  /** Replaces the state of a key, and updates the hash tree, the counters and the indexes. */
+  void changeKey(KeyWrite write);
 
   void putRow(Table table, byte[] key, byte[] value);
 

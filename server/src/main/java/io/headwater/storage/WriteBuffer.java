@@ -1,8 +1,6 @@
 package io.headwater.storage;
 
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -103,9 +101,8 @@ final class WriteBuffer implements EngineView {
     state = new State(captureChanges(), null, null, QueueRange.EMPTY);
   }
 
-  void changeKey(
-      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
-    keyLog.appendChange(key, previous, next, delta);
+  void changeKey(KeyWrite write) {
+    keyLog.appendChange(write);
   }
 
   void changeRows(UnaryOperator<RowChanges> change) {

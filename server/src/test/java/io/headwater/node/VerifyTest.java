@@ -10,6 +10,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import java.time.Duration;
@@ -146,7 +147,7 @@ class VerifyTest {
     PartitionStore store = deployment.hosts.get("b-1").store.openPartition(partition);
     var key = new Key(KEY.getBytes(UTF_8));
     StoreBatch batch = store.beginBatch();
-    batch.changeKey(key, store.getState(key).metadata(), null, null);
+    batch.changeKey(KeyWrite.createWhole(key, store.getState(key).metadata(), null));
     batch.commit(store.getHeader());
   }
 

@@ -26,12 +26,12 @@ final class KeyRowsTest {
   void evictionBetweenTwoUpdatesOfOneBatchLeavesNoStaleEntry() {
     commitUpdates(List.of(appendUpdate(1)));
     assertThat(keyRows.getRecord(KEY)).isEqualTo(keyRows.findCachedRecord(KEY)).isNotNull();
-    List<KeyRows.Update> updates = List.of(appendUpdate(2), appendUpdate(3));
+    List<KeyWrite> updates = List.of(appendUpdate(2), appendUpdate(3));
 
     commitUpdates(
         new AbstractList<>() {
           @Override
-          public KeyRows.Update get(int index) {
+          public KeyWrite get(int index) {
             if (index == 1) {
               evictAllEntries();
             }
@@ -52,18 +52,18 @@ final class KeyRowsTest {
     return KeyState.createState(KEY, version, TestStores.createRecord(sequence, 100));
   }
 
-  private KeyRows.Update appendUpdate(int sequence) {
+  private KeyWrite appendUpdate(int sequence) {
     var update =
-        new KeyRows.Update(
+        KeyWrite.createWhole(
             KEY,
             sequence == 1 ? null : createState(sequence - 1).metadata(),
             createState(sequence));
-    buffer.changeKey(KEY, update.previous(), update.next(), null);
+    buffer.changeKey(update);
     return update;
   }
 
-  private void commitUpdates(List<KeyRows.Update> updates) {
-    keyRows.commitUpdates(
+  private void commitUpdates(List<KeyWrite> updates) {
+    keyRows.commitWrites(
         updates, () -> buffer.publishBatch(TestStores.HEADER, buffer.getQueueRange()));
   }
 
@@ -71,7 +71,7 @@ final class KeyRowsTest {
   private void evictAllEntries() {
     int owner = cache.createOwner();
     for (int index = 0; index < 100; index++) {
-      cache.getShard(KEY.getHash()).putState(owner, createKey(index), null, () -> true);
+      cache.getShard(KEY.getHash()).putAbsence(owner, createKey(index), () -> true);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteWriter;
 import io.headwater.delta.Deltas;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -192,6 +193,7 @@ final class ScaleModelBenchmark {
   private void applyBatch(List<Change> changes) {
     StoreBatch batch = store.beginBatch();
     Map<Key, KeyState> changedStates = new HashMap<>();
+    Map<Key, BasePatch> changedPatches = new HashMap<>();
     ByteWriter queueRow = new ByteWriter(192 * changes.size());
     for (Change change : changes) {
       Key key = change.key;
@@ -206,7 +208,18 @@ final class ScaleModelBenchmark {
       Version version = new Version(1, ++sequence);
       KeyState next = KeyState.createState(key, version, record);
       changedStates.put(key, next);
-      batch.changeKey(key, previous, next, change.delta);
+      KeyWrite write =
+          KeyWrite.planWrite(
+              key,
+              previous,
+              next,
+              change.delta,
+              _ ->
+                  changedPatches.containsKey(key)
+                      ? changedPatches.get(key)
+                      : store.getBasePatch(key));
+      changedPatches.put(key, write.patch());
+      batch.changeKey(write);
       next.metadata().hash().writeTo(queueRow.writeSizedBytes(key.getBytes()));
       queueRow.writeNullableBytes(change.delta == null ? record : change.delta);
     }
@@ -222,7 +235,7 @@ final class ScaleModelBenchmark {
         (key, metadata) -> {
           boolean confirmed = metadata.version().sequence() < confirmedSequence;
           if (confirmed) {
-            batch.changeKey(key, metadata, null, null);
+            batch.changeKey(KeyWrite.createWhole(key, metadata, null));
           }
           return confirmed;
         });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteWriter;
 import io.headwater.delta.Deltas;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
@@ -17,10 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,11 +200,15 @@ class StoreModelTest {
   private void commitBatch(int index) {
     PartitionModel model = models[index].copyModel();
     StoreBatch batch = stores[index].beginBatch();
+    Map<Key, BasePatch> patches = new HashMap<>();
     for (int count = random.nextInt(random.nextInt(8) == 0 ? 80 : 6); count > 0; count--) {
       if (random.nextInt(3) == 0) {
         changeTable(model, batch);
       } else {
-        changeKey(model, batch);
+        KeyWrite write =
+            planWrite(model, key -> patches.computeIfAbsent(key, stores[index]::getBasePatch));
+        patches.put(write.key(), write.patch());
+        batch.changeKey(random.nextBoolean() ? write : omitRecord(write));
       }
     }
     if (random.nextInt(50) > 0) {
@@ -210,7 +218,14 @@ class StoreModelTest {
     }
   }
 
-  private void changeKey(PartitionModel model, StoreBatch batch) {
+  /** Returns {@code write} as a follower without the key's record gets it. */
+  private static KeyWrite omitRecord(KeyWrite write) {
+    BasePatch patch = write.increment() == null ? write.patch() : null;
+    return new KeyWrite(
+        write.key(), write.previous(), write.next(), write.base(), patch, write.increment(), null);
+  }
+
+  private KeyWrite planWrite(PartitionModel model, Function<Key, BasePatch> patchReader) {
     Key key = KEYS.get(random.nextInt(1 + random.nextInt(KEYS.size())));
     KeyState previous = model.states.get(key);
     byte[] previousRecord = previous == null ? null : previous.record();
@@ -219,12 +234,15 @@ class StoreModelTest {
     Version version = new Version(1 + random.nextInt(2), ++sequence);
     KeyState next = choice == 0 ? null : KeyState.createState(key, version, record);
     boolean hasDelta = record != null && previousRecord != null && random.nextInt(8) > 0;
-    batch.changeKey(
-        key,
-        previous == null ? null : previous.metadata(),
-        next,
-        hasDelta ? Deltas.encodeDelta(previousRecord, record) : null);
+    KeyWrite write =
+        KeyWrite.planWrite(
+            key,
+            previous == null ? null : previous.metadata(),
+            next,
+            hasDelta ? Deltas.encodeDelta(previousRecord, record) : null,
+            patchReader);
     model.changeKey(key, next);
+    return write;
   }
 
   /** Returns a new record, or {@code base} with a few bytes replaced, inserted or removed. */

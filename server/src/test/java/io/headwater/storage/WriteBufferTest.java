@@ -7,8 +7,13 @@ import static io.headwater.storage.rocks.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.delta.Deltas;
+import io.headwater.delta.Patches;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.storage.cache.RecordCache;
 import io.headwater.storage.rocks.TestStores;
@@ -62,7 +67,7 @@ class WriteBufferTest {
     append.putRow(Table.QUEUE, new byte[] {1}, new byte[100]);
     append.commit(TestStores.HEADER);
     StoreBatch removal = store.beginBatch();
-    removal.changeKey(KEY, store.getMetadata(KEY), null, null);
+    removal.changeKey(KeyWrite.createWhole(KEY, store.getMetadata(KEY), null));
     removal.deleteRowsBefore(Table.QUEUE, new byte[] {2});
     removal.commit(TestStores.HEADER);
 
@@ -81,17 +86,19 @@ class WriteBufferTest {
   void patchesApplyOnceWhileBothTheBufferAndTheEngineHoldThem() {
     writeVersions(0, 1);
     store.writeCheckpoint();
-    writeVersions(1, 3);
+    writeIncrement(1);
+    writeIncrement(2);
     List<PartitionSnapshot> snapshots = new ArrayList<>();
     afterEngineWrite =
         () -> {
           assertThat(store.getRecord(KEY)).isEqualTo(createVersion(2));
-          writeVersions(3, 5);
+          writeIncrement(3);
+          writeIncrement(4);
           snapshots.add(store.openSnapshot());
         };
     store.writeCheckpoint();
     afterEngineWrite = () -> {};
-    writeVersions(5, 6);
+    writeIncrement(5);
     store.writeCheckpoint();
 
     try (PartitionSnapshot snapshot = snapshots.getFirst()) {
@@ -128,9 +135,22 @@ class WriteBufferTest {
   void checkpointDoesNotHideADamagedRow() {
     writeVersions(0, 2);
     store.writeCheckpoint();
-    writeVersions(2, 3);
+    writeIncrement(2);
     assertThat(engine.damageRow(Family.METADATA, RowKeys.encodeKey(KEY))).isTrue();
     store.writeCheckpoint();
+    assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
+    assertThat(store.getDamage()).isNotNull();
+  }
+
+  @Test
+  void checkpointFindsAnIncrementThatDoesNotFollowTheStoredRow() {
+    writeVersions(0, 1);
+    store.writeCheckpoint();
+    writeIncrement(2);
+
+    store.writeCheckpoint();
+
+    assertThat(store.getDamage()).contains("which its patch does not follow");
     assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
   }
 
@@ -164,6 +184,21 @@ class WriteBufferTest {
     for (int version = startVersion; version < endVersion; version++) {
       writeRecord(store, KEY, version + 1, createVersion(version));
     }
+  }
+
+  /** Writes {@code version} as a follower does that gets only the patch from the one before. */
+  private void writeIncrement(int version) {
+    byte[] previousRecord = createVersion(version - 1);
+    byte[] record = createVersion(version);
+    byte[] increment =
+        Patches.createPatch(
+            previousRecord.length, Deltas.encodeDelta(previousRecord, record), record);
+    KeyMetadata previous =
+        KeyState.createState(KEY, new Version(1, version), previousRecord).metadata();
+    KeyMetadata next = KeyState.createState(KEY, new Version(1, version + 1), record).metadata();
+    StoreBatch batch = store.beginBatch();
+    batch.changeKey(new KeyWrite(KEY, previous, next, null, null, increment, null));
+    batch.commit(TestStores.HEADER);
   }
 
   private boolean isDurable(int partition) {

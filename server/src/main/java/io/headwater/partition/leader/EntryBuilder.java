@@ -13,12 +13,12 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.runtime.HeapBudget;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,13 +119,11 @@ public final class EntryBuilder {
   private void addMutation(
       Key key, @Nullable KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
     int recordBytes = next == null ? 0 : next.metadata().recordBytes();
-    KeyMutation mutation =
-        new KeyMutation(
-            key,
-            pending.getKeyMetadata(key),
-            next,
-            delta != null && delta.length < recordBytes ? delta : null,
-            inflatedDelta);
+    byte[] usedDelta = delta != null && delta.length < recordBytes ? delta : null;
+    KeyWrite write =
+        KeyWrite.planWrite(
+            key, pending.getKeyMetadata(key), next, usedDelta, pending::getBasePatch);
+    var mutation = new KeyMutation(write, next, usedDelta, inflatedDelta);
     mutations.add(mutation);
     pending.addMutation(mutation, pendingEntry);
     entryBytes += key.getBytes().length + recordBytes;
@@ -182,12 +180,9 @@ public final class EntryBuilder {
   /** Also passes {@code onCommitted} to the Raft group, which runs it on its own scheduler. */
   public void commitEntry(Runnable onCommitted, Runnable onApplied) {
     List<Change> changes = new ArrayList<>(mutations.size());
-    List<Optional<KeyMetadata>> replacedMetadata = new ArrayList<>();
+
     for (KeyMutation mutation : mutations) {
       changes.add(Change.describeMutation(mutation));
-      if (changes.getLast().kind() != Change.Kind.DELTA) {
-        replacedMetadata.add(Optional.ofNullable(mutation.previous()));
-      }
     }
     PartitionState state = pending.getState();
     byte[] encodedChanges = Change.encodeChanges(changes, state.position().epoch());
@@ -205,7 +200,8 @@ public final class EntryBuilder {
             rows,
             queued,
             encodedChanges,
-            replacedMetadata,
+            KeyMutation.encodeWrites(mutations),
+            /* hasLoggedWrites= */ true,
             restoredCopyId);
     UnappliedChanges.PendingEntry proposed = pendingEntry;
     proposed.role = state.role();

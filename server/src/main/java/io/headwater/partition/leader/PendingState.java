@@ -3,14 +3,16 @@ package io.headwater.partition.leader;
 import io.headwater.partition.log.KeyMutation;
 import io.headwater.partition.log.PartitionEntry;
 import io.headwater.partition.log.PartitionState;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.storage.KeyReads;
-import io.headwater.storage.PartitionView;
+import io.headwater.storage.PartitionStore;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * or proposed. Nothing evaluated may leave the node before it is committed.
  */
 public final class PendingState implements KeyStates {
-  private final PartitionView store;
+  private final PartitionStore store;
   private final UnappliedChanges unappliedChanges = new UnappliedChanges();
   private final UnappliedRows unappliedRows = new UnappliedRows();
   private final LoadedStates loadedStates;
   private final List<OptimisticReads> openReads = new ArrayList<>();
   private volatile PartitionState state;
 
-  PendingState(PartitionView store, PartitionState appliedState) {
+  PendingState(PartitionStore store, PartitionState appliedState) {
     this.store = store;
     this.loadedStates = new LoadedStates(store);
     this.state = appliedState;
@@ -91,6 +93,14 @@ public final class PendingState implements KeyStates {
 
   public void closeReads(OptimisticReads reads) {
     openReads.remove(reads);
+  }
+
+  /** Returns the patch of the evaluated record of {@code key}, which must have one. */
+  BasePatch getBasePatch(Key key) {
+    KeyMutation mutation = unappliedChanges.findNewestMutation(key);
+    return mutation == null
+        ? store.getBasePatch(key)
+        : Objects.requireNonNull(mutation.write().patch());
   }
 
   void setState(PartitionState newState) {

@@ -39,6 +39,7 @@ public record Change(
 
   private static final int SINGLE_KEY_FLAG = 2;
   private static final int INFLATED_DELTA_FLAG = 4;
+  private static final int SUFFIX_FLAG = 8;
   private static final byte[] NO_PAYLOAD = {};
 
   /** What happens to the key. The ordinal is part of the log and queue formats. */
@@ -111,6 +112,9 @@ public record Change(
     if ((flags & ORIGIN_FLAG) != 0) {
       var _ = Version.readFrom(reader);
     }
+    if ((flags & SUFFIX_FLAG) != 0) {
+      key = key.withSuffix(reader.readSizedBytes());
+    }
     Version baseVersion = reader.readBoolean() ? Version.readRelative(reader, epoch) : null;
     return new Change(
         kind,
@@ -128,7 +132,12 @@ public record Change(
     writer.writeEnum(kind).writeSizedBytes(key.getBytes());
     version.writeRelative(writer, epoch);
     writer.writeByte(
-        (transactional ? 0 : SINGLE_KEY_FLAG) | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0));
+        (transactional ? 0 : SINGLE_KEY_FLAG)
+            | (inflatedDelta != null ? INFLATED_DELTA_FLAG : 0)
+            | (key.hasSuffix() ? SUFFIX_FLAG : 0));
+    if (key.hasSuffix()) {
+      writer.writeSizedBytes(key.getSuffix());
+    }
     writer.writeNullable(baseVersion, (base, output) -> base.writeRelative(output, epoch));
     writer.writeInt(checksum).writeVarint(recordBytes).writeSizedBytes(payload);
     if (inflatedDelta != null) {

@@ -1,94 +1,198 @@
 package io.headwater.partition.log;
 
+import io.headwater.binary.ByteReader;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
-import io.headwater.storage.PartitionView;
+import io.headwater.storage.KeyWrite;
+import io.headwater.storage.PartitionSnapshot;
+import io.headwater.storage.PartitionStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the results of changes that another replica evaluated, for one store batch. */
+/**
+ * Turns the changes that another replica evaluated into the writes of one store batch. It applies a
+ * delta only if the record is cached, which keeps the cache current and verifies the record. Only
+ * {@link LoggedWrite.Operation#REBASE_BY_READ} and entries of earlier releases read the disk.
+ */
 public final class ChangeResolver {
-  private final PartitionView store;
+  /** An element of a key's list of changes in the batch, newest first. */
+  private record Resolved(Change change, KeyWrite write, @Nullable Resolved earlier) {}
 
-  /** The states that were prefetched or that the batch has changed. */
-  private final Map<Key, @Nullable KeyState> states = new HashMap<>();
+  private final PartitionStore store;
+  private final Map<Key, Resolved> newestChanges = new HashMap<>();
 
-  public ChangeResolver(PartitionView store) {
+  public ChangeResolver(PartitionStore store) {
     this.store = store;
   }
 
   /** Throws {@link DamagedDataException} if this replica does not hold what the leader held. */
-  public List<KeyMutation> resolveChanges(PartitionEntry entry) {
+  public List<KeyWrite> resolveChanges(PartitionEntry entry) {
     List<Change> changes = entry.decodeChanges();
-    Iterator<Optional<KeyMetadata>> replacedMetadata = entry.replacedMetadata().iterator();
-    EntryCosts.reserveChanges(
-        changes.size(), changes.stream().mapToLong(Change::recordBytes).sum());
-    prefetchBases(changes);
-    List<KeyMutation> mutations = new ArrayList<>(changes.size());
+    long recordBytes = 0;
     for (Change change : changes) {
-      KeyMutation mutation = resolveChange(change, replacedMetadata);
-      states.put(change.key(), mutation.next());
-      mutations.add(mutation);
+      recordBytes += change.recordBytes();
     }
-    return mutations;
+    EntryCosts.reserveChanges(changes.size(), recordBytes);
+    var reader = new ByteReader(entry.writes());
+    List<KeyWrite> writes = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      Resolved earlier = newestChanges.get(change.key());
+      KeyWrite write =
+          entry.hasLoggedWrites()
+              ? resolveWrite(change, LoggedWrite.readFrom(reader), earlier)
+              : resolveFormerChange(change, reader, earlier);
+      newestChanges.put(change.key(), new Resolved(change, write, earlier));
+      writes.add(write);
+    }
+    return writes;
   }
 
-  private void prefetchBases(List<Change> changes) {
-    List<Key> keys = new ArrayList<>();
-    for (Change change : changes) {
-      if (change.kind() == Change.Kind.DELTA && !states.containsKey(change.key())) {
-        keys.add(change.key());
+  private KeyWrite resolveWrite(Change change, LoggedWrite logged, @Nullable Resolved earlier) {
+    KeyMetadata next = logged.next();
+    if (next == null) {
+      return KeyWrite.createWhole(change.key(), logged.previous(), null);
+    }
+    return switch (logged.operation()) {
+      case NONE -> KeyWrite.createWhole(change.key(), logged.previous(), new KeyState(next, null));
+      case WHOLE -> createRebase(change, logged.previous(), next, logged.getPayload(change));
+      case REBASE_BY_READ ->
+          createRebase(
+              change, logged.previous(), next, applyDelta(loadState(change, earlier), change));
+      case PATCH_FROM_BASE, PATCH_FROM_PREVIOUS -> resolvePatch(change, logged, next, earlier);
+    };
+  }
+
+  private KeyWrite resolvePatch(
+      Change change, LoggedWrite logged, KeyMetadata next, @Nullable Resolved earlier) {
+    Key key = change.key();
+    byte[] payload = logged.getPayload(change);
+    boolean incremental = logged.operation() == LoggedWrite.Operation.PATCH_FROM_PREVIOUS;
+    BasePatch patch = incremental ? null : new BasePatch(logged.baseId(), payload);
+    KeyState held = earlier == null ? store.findCachedState(key) : findState(earlier.write);
+    byte[] record = null;
+    if (held != null) {
+      record = verifyRecord(key, next, applyDelta(held, change));
+      BasePatch heldPatch =
+          earlier == null ? store.getBasePatch(key) : Objects.requireNonNull(earlier.write.patch());
+      if (patch == null) {
+        patch = KeyWrite.composePatch(heldPatch, payload);
+      } else if (patch.baseId() != heldPatch.baseId()) {
+        throw new DamagedDataException(
+            "key=%s has baseId=%08x; the log expects %08x"
+                .formatted(key, heldPatch.baseId(), patch.baseId()));
       }
     }
-    store.loadStates(keys, states, EntryCosts.MAX_PREFETCHED_BYTES);
+    return new KeyWrite(
+        key, logged.previous(), next, null, patch, incremental ? payload : null, record);
   }
 
-  private KeyMutation resolveChange(
-      Change change, Iterator<Optional<KeyMetadata>> replacedMetadata) {
-    Key key = change.key();
-    KeyState base =
-        change.kind() == Change.Kind.DELTA && !states.containsKey(key)
-            ? store.getState(key)
-            : states.get(key);
+  /**
+   * Resolves a change of an entry without {@link LoggedWrite}s. Its result is always a base, like
+   * every record after the migration of a store, whichever entries that store had applied.
+   */
+  private KeyWrite resolveFormerChange(
+      Change change, ByteReader replacedMetadata, @Nullable Resolved earlier) {
     KeyMetadata previous;
-    if (change.kind() != Change.Kind.DELTA) {
-      previous = replacedMetadata.next().orElse(null);
+    byte[] record;
+    if (change.kind() == Change.Kind.DELTA) {
+      KeyState held = loadState(change, earlier);
+      previous = held.metadata();
+      record = applyDelta(held, change);
     } else {
-      previous = base == null ? null : base.metadata();
-    }
-    Version heldVersion = previous == null || previous.isTombstone() ? null : previous.version();
-    if (!Objects.equals(heldVersion, change.baseVersion())) {
-      throw new DamagedDataException(
-          "key=%s has version=%s; the log expects %s"
-              .formatted(key, heldVersion, change.baseVersion()));
+      previous = replacedMetadata.readNullable(KeyMetadata::readFrom);
+      record = change.kind() == Change.Kind.PUT ? change.payload() : null;
     }
     if (change.kind() == Change.Kind.PURGE) {
-      return new KeyMutation(key, previous, null, null);
+      return KeyWrite.createWhole(change.key(), previous, null);
     }
-    byte[] delta = change.kind() == Change.Kind.DELTA ? change.payload() : null;
-    byte[] record = change.kind() == Change.Kind.PUT ? change.payload() : null;
-    if (delta != null && base != null && base.record() != null) {
-      record = Change.tryApplyDelta(base.record(), delta);
-    }
-    KeyState next =
-        KeyState.createState(
-            key,
-            change.version(),
-            KeyMetadata.computeLastTransaction(previous, change.version(), change.transactional()),
-            record);
+    Version lastTransaction =
+        KeyMetadata.computeLastTransaction(previous, change.version(), change.transactional());
+    KeyState next = KeyState.createState(change.key(), change.version(), lastTransaction, record);
     if (next.metadata().hash().getChecksum() != change.checksum()) {
-      throw new DamagedDataException(
-          "key=%s fails its checksum at version=%s".formatted(key, change.version()));
+      throw createChecksumException(change.key(), change.version());
     }
-    return new KeyMutation(key, previous, next, delta);
+    return KeyWrite.createWhole(change.key(), previous, next);
+  }
+
+  /** Returns the state that {@code change} replaces. A snapshot keeps it out of the cache. */
+  private KeyState loadState(Change change, @Nullable Resolved earlier) {
+    Deque<Resolved> blindChanges = new ArrayDeque<>();
+    Resolved known = earlier;
+    while (known != null
+        && known.change.kind() == Change.Kind.DELTA
+        && known.write.record() == null) {
+      blindChanges.push(known);
+      known = known.earlier;
+    }
+    KeyState state;
+    if (known != null) {
+      state = findState(known.write);
+    } else {
+      try (PartitionSnapshot snapshot = store.openSnapshot()) {
+        state = snapshot.getState(change.key());
+      }
+    }
+    if (state == null) {
+      throw createVersionException(change, null);
+    }
+    for (Resolved blind : blindChanges) {
+      state =
+          new KeyState(Objects.requireNonNull(blind.write.next()), applyDelta(state, blind.change));
+    }
+    return state;
+  }
+
+  private static @Nullable KeyState findState(KeyWrite write) {
+    return write.next() == null || write.record() == null
+        ? null
+        : new KeyState(write.next(), write.record());
+  }
+
+  private static KeyWrite createRebase(
+      Change change, @Nullable KeyMetadata previous, KeyMetadata next, byte[] record) {
+    return KeyWrite.createWhole(
+        change.key(), previous, new KeyState(next, verifyRecord(change.key(), next, record)));
+  }
+
+  private static byte[] applyDelta(KeyState held, Change change) {
+    byte[] base = held.record();
+    if (base == null || !held.metadata().version().equals(change.baseVersion())) {
+      throw createVersionException(change, base == null ? null : held.metadata().version());
+    }
+    byte[] record = Change.tryApplyDelta(base, change.payload());
+    if (record == null) {
+      throw createChecksumException(change.key(), change.version());
+    }
+    return record;
+  }
+
+  private static byte[] verifyRecord(Key key, KeyMetadata metadata, byte[] record) {
+    if (!RecordHash.computeHash(key, metadata.version(), record).equals(metadata.hash())) {
+      throw createChecksumException(key, metadata.version());
+    }
+    return record;
+  }
+
+  private static DamagedDataException createVersionException(
+      Change change, @Nullable Version heldVersion) {
+    return new DamagedDataException(
+        "key=%s has version=%s; the log expects %s"
+            .formatted(change.key(), heldVersion, change.baseVersion()));
+  }
+
+  private static DamagedDataException createChecksumException(Key key, Version version) {
+    return new DamagedDataException(
+        "key=%s fails its checksum at version=%s".formatted(key, version));
   }
 }

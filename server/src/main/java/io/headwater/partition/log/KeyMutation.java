@@ -3,17 +3,31 @@ package io.headwater.partition.log;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.storage.KeyWrite;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Change} with its result computed: the arguments of {@code StoreBatch.changeKey}. */
+/**
+ * A {@link Change} as its leader has evaluated it.
+ *
+ * @param next null removes the key without a tombstone
+ * @param delta if not null, turns the previous record into the next one
+ */
 public record KeyMutation(
-    Key key,
-    @Nullable KeyMetadata previous,
+    KeyWrite write,
     @Nullable KeyState next,
     byte @Nullable [] delta,
     byte @Nullable [] inflatedDelta) {
-  KeyMutation(
-      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
-    this(key, previous, next, delta, null);
+  /** Returns {@link PartitionEntry#writes} of {@code mutations}. */
+  public static byte[] encodeWrites(List<KeyMutation> mutations) {
+    return LoggedWrite.encodeWrites(mutations);
+  }
+
+  public Key key() {
+    return write.key();
+  }
+
+  public @Nullable KeyMetadata previous() {
+    return write.previous();
   }
 }

@@ -6,8 +6,8 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
 import io.headwater.storage.migration.LegacyRowKeys;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param replicationState the new replication state, or null if it is unchanged
  * @param queued whether {@code changes} also become a row of the real-time queue
  * @param changes see {@link Change#encodeChanges}
- * @param replacedMetadata for each change without a delta, what its key held before, so that a
- *     follower applies it without a read.
+ * @param writes a {@link LoggedWrite} for each change, if {@code hasLoggedWrites}
+ * @param hasLoggedWrites not encoded, and false in versions 2 and 3. Their {@code writes} hold, for
+ *     each change without a delta, the nullable metadata that it replaces.
  * @param restoredCopyId see {@code EntryBuilder.installRestoredCopy}; 0, which is not encoded, in
  *     other entries
  */
@@ -28,11 +29,12 @@ public record PartitionEntry(
     List<RowChange> rows,
     boolean queued,
     byte[] changes,
-    List<Optional<KeyMetadata>> replacedMetadata,
+    byte[] writes,
+    boolean hasLoggedWrites,
     long restoredCopyId) {
   private static final int FORMAT_VERSION = 4;
 
-  /** Later versions only add flags, tables and optional components. */
+  /** Version 3 only adds flags, tables and optional components. */
   private static final int OLDEST_READ_VERSION = 2;
 
   /**
@@ -87,12 +89,24 @@ public record PartitionEntry(
         reader.readList(input -> RowChange.readFrom(input, version)),
         reader.readBoolean(),
         reader.readSizedBytes(),
-        reader.readList(input -> Optional.ofNullable(input.readNullable(KeyMetadata::readFrom))),
+        version == FORMAT_VERSION ? reader.readSizedBytes() : readReplacedMetadata(reader),
+        version == FORMAT_VERSION,
         reader.getRemaining() > 0 ? reader.readLong() : 0);
   }
 
+  private static byte[] readReplacedMetadata(ByteReader reader) {
+    int count = reader.readVarintAsInt();
+    int startOffset = reader.getOffset();
+    for (int index = 0; index < count; index++) {
+      var _ = reader.readNullable(KeyMetadata::readFrom);
+    }
+    return Arrays.copyOfRange(reader.getBuffer(), startOffset, reader.getOffset());
+  }
+
+  /** Encodes an entry that {@link #hasLoggedWrites}. */
   public byte[] encodeEntry() {
-    int capacity = ByteWriter.countBufferedBytes(changes) + 256;
+    int capacity =
+        ByteWriter.countBufferedBytes(changes) + ByteWriter.countBufferedBytes(writes) + 256;
     for (RowChange row : rows) {
       capacity += row.key.length + ByteWriter.countBufferedBytes(row.argument) + 32;
     }
@@ -100,9 +114,7 @@ public record PartitionEntry(
     state.writeTo(writer);
     writer.writeNullableBytes(replicationState).writeList(rows, RowChange::writeTo);
     writer.writeBoolean(queued).writeSizedBytes(changes);
-    writer.writeList(
-        replacedMetadata,
-        (metadata, output) -> output.writeNullable(metadata.orElse(null), KeyMetadata::writeTo));
+    writer.writeSizedBytes(writes);
     if (restoredCopyId != 0) {
       writer.writeLong(restoredCopyId);
     }

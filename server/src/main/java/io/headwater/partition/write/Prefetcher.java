@@ -1,8 +1,6 @@
 package io.headwater.partition.write;
 
 import io.headwater.keyspace.Operation;
-import io.headwater.partition.log.Change;
-import io.headwater.partition.log.PartitionEntry;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.KeyReads;
 import io.headwater.storage.PartitionStore;
@@ -11,16 +9,12 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
- * While cache misses wait for the device, loads the keys of arriving commands and log entries on
- * other threads, so that the partition's thread does not wait (journal/write-back.md).
+ * While cache misses wait for the device, loads the keys of arriving commands on other threads, so
+ * that the partition's thread does not wait (journal/write-back.md).
  */
 public final class Prefetcher {
-  /** Decoding more would delay the consensus thread. */
-  private static final int MAX_INLINE_PAYLOAD_BYTES = 16 << 10;
-
   /**
    * A task then reads by itself, so that a hung read shows as a stall of the partition's thread.
    */
@@ -30,14 +24,13 @@ public final class Prefetcher {
 
   private final PartitionStore store;
   private final Scheduler scheduler;
-  private final Executor readExecutor;
+
   private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
   private boolean timeoutScheduled;
 
-  public Prefetcher(PartitionStore store, Scheduler scheduler, Executor readExecutor) {
+  public Prefetcher(PartitionStore store, Scheduler scheduler) {
     this.store = store;
     this.scheduler = scheduler;
-    this.readExecutor = readExecutor;
   }
 
   static void addReads(Operation operation, KeyReads reads) {
@@ -87,31 +80,9 @@ public final class Prefetcher {
         });
   }
 
-  /** Starts loading the base records of the log entries with {@code payloads}. Thread-safe. */
-  public void prefetchBases(List<byte[]> payloads) {
-    if (!store.isReadingFromDevice()) {
-      return;
-    }
-    if (payloads.stream().mapToLong(payload -> payload.length).sum() > MAX_INLINE_PAYLOAD_BYTES) {
-      readExecutor.execute(() -> decodeAndPrefetch(payloads));
-    } else {
-      decodeAndPrefetch(payloads);
-    }
-  }
-
   private void runReadyTasks() {
     while (!waitingTasks.isEmpty() && waitingTasks.element().prefetch.isDone()) {
       waitingTasks.remove().task.run();
     }
-  }
-
-  private void decodeAndPrefetch(List<byte[]> payloads) {
-    KeyReads reads = new KeyReads();
-    payloads.stream()
-        .filter(payload -> payload.length > 0)
-        .flatMap(payload -> PartitionEntry.decodeEntry(payload).decodeChanges().stream())
-        .filter(change -> change.kind() == Change.Kind.DELTA)
-        .forEach(change -> reads.addKey(change.key(), true));
-    var _ = store.prefetchKeys(reads);
   }
 }

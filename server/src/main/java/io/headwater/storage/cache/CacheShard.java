@@ -6,9 +6,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.Records;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 8 bytes  index key: the key's lookup hash combined with the owner
- * 4 each   entry size, flags, key length, metadata length, record length
- * rest     encoded key, metadata, record, slack
+ * 4 each   entry size, flags, key length, metadata length, record length, patch length,
+ *          base identifier
+ * rest     encoded key, metadata, record, patch, slack
  * </pre>
  */
 public final class CacheShard {
@@ -33,7 +36,9 @@ public final class CacheShard {
   private static final int KEY_LENGTH_OFFSET = 16;
   private static final int METADATA_LENGTH_OFFSET = 20;
   private static final int RECORD_LENGTH_OFFSET = 24;
-  private static final int HEADER_BYTES = 28;
+  private static final int PATCH_LENGTH_OFFSET = 28;
+  private static final int BASE_ID_OFFSET = 32;
+  private static final int HEADER_BYTES = 36;
 
   private static final int INDEXED_FLAG = 1;
   private static final int VALID_FLAG = 2;
@@ -41,6 +46,9 @@ public final class CacheShard {
 
   /** Replaces {@link #VALID_FLAG} in an entry that only states that its key has no record. */
   private static final int MISSING_FLAG = 8;
+
+  /** Replaces {@link #VALID_FLAG} in an entry that has all but its large record. */
+  private static final int LARGE_FLAG = 16;
 
   /** Keeps the index, which is on the heap, below an eighth of the ring's size. */
   private static final int MIN_ENTRY_BYTES = 256;
@@ -50,6 +58,7 @@ public final class CacheShard {
 
   private static final int ABSENT = -1;
   private static final byte[] NO_BYTES = {};
+  private static final BasePatch NO_PATCH = new BasePatch(0, NO_BYTES);
 
   private final ReentrantLock lock = new ReentrantLock();
   private final MemorySegment ring;
@@ -65,9 +74,13 @@ public final class CacheShard {
     offsets.defaultReturnValue(ABSENT);
   }
 
+  /** The result has no record if that is large; see {@link RecordCache#getLargeRecords}. */
   public @Nullable KeyState getState(int owner, Key key) {
-    return readEntry(
-        owner, key, VALID_FLAG, offset -> new KeyState(readMetadata(offset), copyRecord(offset)));
+    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, this::readState);
+  }
+
+  public @Nullable BasePatch getBasePatch(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, this::readPatch);
   }
 
   public @Nullable KeyMetadata getMetadata(int owner, Key key) {
@@ -107,7 +120,7 @@ public final class CacheShard {
   }
 
   public boolean containsState(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG, _ -> NO_BYTES) != null;
+    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, _ -> NO_BYTES) != null;
   }
 
   /** Returns whether {@code key} is known to have no record. */
@@ -130,20 +143,41 @@ public final class CacheShard {
   }
 
   /**
-   * Stores {@code state} if {@code condition} holds under this shard's lock.
-   *
-   * @param state null states that {@code key} has no record; only {@link #isMissing} finds that
+   * Stores a record with its {@code metadata} and {@code patch}, if {@code condition} holds under
+   * this shard's lock. A large record itself is omitted.
    */
-  public void putState(int owner, Key key, @Nullable KeyState state, BooleanSupplier condition) {
-    byte[] record = state == null ? null : state.record();
-    ByteWriter metadata = new ByteWriter();
-    if (state != null) {
-      state.metadata().writeTo(metadata);
-    }
+  public void putRecord(
+      int owner,
+      Key key,
+      KeyMetadata metadata,
+      byte[] record,
+      BasePatch patch,
+      BooleanSupplier condition) {
+    ByteWriter encodedMetadata = new ByteWriter();
+    metadata.writeTo(encodedMetadata);
+    boolean large = record.length >= Records.MIN_LARGE_BYTES;
     lock.lock();
     try {
       if (condition.getAsBoolean()) {
-        writeEntry(owner, key, metadata.toByteArray(), record == null ? NO_BYTES : record);
+        writeEntry(
+            owner,
+            key,
+            large ? LARGE_FLAG : VALID_FLAG,
+            encodedMetadata.toByteArray(),
+            large ? NO_BYTES : record,
+            patch);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Like {@link #putRecord}, but states that {@code key} has none. See {@link #isMissing}. */
+  public void putAbsence(int owner, Key key, BooleanSupplier condition) {
+    lock.lock();
+    try {
+      if (condition.getAsBoolean()) {
+        writeEntry(owner, key, MISSING_FLAG, NO_BYTES, NO_BYTES, NO_PATCH);
       }
     } finally {
       lock.unlock();
@@ -161,13 +195,15 @@ public final class CacheShard {
     }
   }
 
-  private void writeEntry(int owner, Key key, byte[] metadata, byte[] record) {
+  private void writeEntry(
+      int owner, Key key, int typeFlag, byte[] metadata, byte[] record, BasePatch patch) {
     byte[] keyBytes = key.encodeKey();
-    int usedBytes = HEADER_BYTES + keyBytes.length + metadata.length + record.length;
+    int usedBytes =
+        HEADER_BYTES + keyBytes.length + metadata.length + record.length + patch.bytes().length;
 
     long indexKey = computeIndexKey(owner, key);
     int offset = offsets.get(indexKey);
-    int typeFlag = record.length == 0 ? MISSING_FLAG : VALID_FLAG;
+
     int flags = INDEXED_FLAG | typeFlag | (offset == ABSENT ? 0 : REFERENCED_FLAG);
     if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
       // A changed number may gain a digit. An entry that has outgrown its space may grow further.
@@ -189,7 +225,10 @@ public final class CacheShard {
     ring.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
     ring.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
     ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
-    writeBytes(record, writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES)));
+    ring.set(JAVA_INT, offset + PATCH_LENGTH_OFFSET, patch.bytes().length);
+    ring.set(JAVA_INT, offset + BASE_ID_OFFSET, patch.baseId());
+    int recordOffset = writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES));
+    writeBytes(patch.bytes(), writeBytes(record, recordOffset));
   }
 
   /** Equal keys of different owners differ in this value, so the owner need not be stored. */
@@ -243,11 +282,27 @@ public final class CacheShard {
         new ByteReader(copyBytes(metadataOffset, getField(offset, METADATA_LENGTH_OFFSET))));
   }
 
+  private KeyState readState(int offset) {
+    boolean large = (getField(offset, FLAGS_OFFSET) & LARGE_FLAG) != 0;
+    return new KeyState(readMetadata(offset), large ? null : copyRecord(offset));
+  }
+
+  private BasePatch readPatch(int offset) {
+    int patchOffset = getRecordOffset(offset) + getField(offset, RECORD_LENGTH_OFFSET);
+    return new BasePatch(
+        getField(offset, BASE_ID_OFFSET),
+        copyBytes(patchOffset, getField(offset, PATCH_LENGTH_OFFSET)));
+  }
+
   private byte[] copyRecord(int offset) {
-    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
-    return copyBytes(
-        metadataOffset + getField(offset, METADATA_LENGTH_OFFSET),
-        getField(offset, RECORD_LENGTH_OFFSET));
+    return copyBytes(getRecordOffset(offset), getField(offset, RECORD_LENGTH_OFFSET));
+  }
+
+  private int getRecordOffset(int offset) {
+    return offset
+        + HEADER_BYTES
+        + getField(offset, KEY_LENGTH_OFFSET)
+        + getField(offset, METADATA_LENGTH_OFFSET);
   }
 
   private int getField(int offset, int fieldOffset) {

@@ -4,6 +4,7 @@ import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StateCursor;
 import io.headwater.storage.StoreBatch;
@@ -54,7 +55,7 @@ public record Format1Converter(LegacyPartition source) {
         (key, state) -> {
           actualHash[0] = actualHash[0].add(state.metadata().hash());
           visitor.accept(
-              batch -> batch.changeKey(key, null, state, null),
+              batch -> batch.changeKey(KeyWrite.createWhole(key, null, state)),
               new StateCursor.Entry(key, state).getSizeBytes());
         });
     RecordHash expectedHash =

@@ -23,8 +23,7 @@ class PrefetcherTest {
   private final MemoryEngineProvider engines = new MemoryEngineProvider(1, deviceReads::add);
   private final List<Integer> finishedTasks = new ArrayList<>();
   private final Prefetcher prefetcher =
-      new Prefetcher(
-          new EngineNodeStore(engines).openPartition(0), new InlineScheduler(), Runnable::run);
+      new Prefetcher(new EngineNodeStore(engines).openPartition(0), new InlineScheduler());
 
   @Test
   void addsNoThreadHopWhileReadsAreServedFromMemory() {

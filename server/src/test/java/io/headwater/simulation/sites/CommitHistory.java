@@ -21,6 +21,7 @@ final class CommitHistory {
   final List<PartitionHistory> partitions = new ArrayList<>();
   final DurableLinearizableSource durability;
   final LossWithinReportedWindow loss;
+  final EqualBases bases;
   final AtomicTransactions transactions = new AtomicTransactions(this);
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
   final NoSilentLoss silentLoss = new NoSilentLoss(this);
@@ -44,6 +45,7 @@ final class CommitHistory {
     this.log = log;
     durability = new DurableLinearizableSource(this, wallTimeOriginMillis);
     loss = new LossWithinReportedWindow(this, wallTimeOriginMillis);
+    bases = new EqualBases(log);
     replacedValues = new NoReplacedValueReturns(log);
     for (int index = 0; index < parameters.partitionCount(); index++) {
       partitions.add(new PartitionHistory(index, parameters, sites));
@@ -143,6 +145,7 @@ final class CommitHistory {
     partition.tombstoneBoundExceeded |= store.getTombstoneBytes() > parameters.tombstoneMaxBytes();
     ReplicaState after = ReplicaState.loadState(store);
     durability.checkReplicaAgreement(partitionLog, after);
+    bases.checkBatch(partitionLog, partition.keys, store, after.getIndex());
     List<Observation> observations;
     try (ReplicaState.KeyReader reader = after.openReader(store)) {
       new SourceRecorder(this, partitionLog, before, after, reader, changes).recordBatch();

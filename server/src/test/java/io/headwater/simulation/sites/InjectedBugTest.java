@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -61,6 +62,13 @@ final class InjectedBugTest {
     repairAfterOverflow(UnaryOperator.identity());
     assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues))
         .hasMessageStartingWith("ExactGroups:");
+  }
+
+  @Test
+  void catchesAReplicaWithAnotherBase() {
+    runLoad(UnaryOperator.identity());
+    assertThatThrownBy(() -> runLoad(InjectedBugTest::rebaseKnownRecords))
+        .hasMessageStartingWith("EqualBases:");
   }
 
   @Test
@@ -259,6 +267,39 @@ final class InjectedBugTest {
     sites.checkConvergence();
   }
 
+  private static void runLoad(UnaryOperator<PartitionStore> storeDecorator) {
+    var sites = new ScriptedSites(1, RunParameters.createDefault(3, 1, 12));
+    sites.deployment.storeDecorator = storeDecorator;
+    sites.startNodes();
+    sites.deployment.clients.startLoad(40);
+    sites.runForSeconds(5);
+    sites.checkConvergence();
+  }
+
+  /** Makes a replica store whole each record that it has computed, whatever the log says. */
+  private static PartitionStore rebaseKnownRecords(PartitionStore store) {
+    ObservedStores.Interceptor rebaser =
+        (methodName, arguments, proceed) -> {
+          if (methodName.equals("changeKey")
+              && arguments[0] instanceof KeyWrite write
+              && write.record() != null) {
+            arguments[0] =
+                KeyWrite.createWhole(
+                    write.key(), write.previous(), new KeyState(write.next(), write.record()));
+          }
+          return proceed.get();
+        };
+    return ObservedStores.decorate(
+        PartitionStore.class,
+        store,
+        (_, _, proceed) -> {
+          Object result = proceed.get();
+          return result instanceof StoreBatch batch
+              ? ObservedStores.decorate(StoreBatch.class, batch, rebaser)
+              : result;
+        });
+  }
+
   /** Makes the snapshots that fullsync reads return the first state of each key. */
   private static PartitionStore repairWithFirstValues(PartitionStore store) {
     Map<Key, KeyState> firstStates = new HashMap<>();
@@ -282,7 +323,10 @@ final class InjectedBugTest {
         batch,
         (methodName, arguments, proceed) -> {
           if (methodName.equals("changeKey")) {
-            firstStates.putIfAbsent((Key) arguments[0], (KeyState) arguments[2]);
+            var write = (KeyWrite) arguments[0];
+            if (write.next() != null) {
+              firstStates.putIfAbsent(write.key(), new KeyState(write.next(), write.record()));
+            }
           }
           return proceed.get();
         });

@@ -4,8 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
-import io.headwater.record.Key;
-import io.headwater.record.KeyState;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -121,9 +120,12 @@ final class ObservedStores {
         (methodName, arguments, proceed) -> {
           Object result = proceed.get();
           switch (methodName) {
-            case "changeKey" ->
-                changes.add(
-                    new CommitHistory.KeyChange((Key) arguments[0], (KeyState) arguments[2]));
+            case "changeKey" -> {
+              var write = (KeyWrite) arguments[0];
+              changes.add(
+                  new CommitHistory.KeyChange(
+                      write.key(), deployment.history.bases.resolveWrite(write)));
+            }
             case "commit" -> {
               deployment.history.recordBatch(log, before, store, changes);
               if (!log.isSource() && !log.isStreaming() && log.hasData && !changes.isEmpty()) {

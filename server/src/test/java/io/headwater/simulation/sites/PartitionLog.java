@@ -13,6 +13,9 @@ final class PartitionLog {
   /** The hash of the {@link ReplicaState} at each log index at which a replica ended a batch. */
   final Long2IntOpenHashMap stateHashesByIndex = new Long2IntOpenHashMap();
 
+  /** Like {@link #stateHashesByIndex}, for {@link EqualBases}. */
+  final Long2IntOpenHashMap baseHashesByIndex = new Long2IntOpenHashMap();
+
   final UnappliedWrites unappliedWrites = new UnappliedWrites();
 
   /** The state at the highest index that any replica has applied, and three of its values. */
@@ -53,6 +56,7 @@ final class PartitionLog {
 
   void clearState() {
     stateHashesByIndex.clear();
+    baseHashesByIndex.clear();
     unappliedWrites.discardWrites();
     hasData = false;
     setState(ReplicaState.EMPTY);

@@ -2,6 +2,7 @@ package io.headwater.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
@@ -18,14 +19,19 @@ class CacheShardTest {
   @Test
   void missesInsteadOfWaitingForALockHolder() {
     var shard = new CacheShard(MemorySegment.ofArray(new long[1024]));
-    shard.putState(OWNER, KEY, STATE, () -> true);
+    shard.putRecord(
+        OWNER,
+        KEY,
+        STATE.metadata(),
+        STATE.record(),
+        BasePatch.createEmpty(STATE.metadata()),
+        () -> true);
 
     var lookup = new CompletableFuture<byte[]>();
     // The condition runs under the lock.
-    shard.putState(
+    shard.putAbsence(
         OWNER,
         KEY,
-        STATE,
         () -> {
           assertThat(lookup.completeAsync(() -> shard.tryGetRecord(OWNER, KEY)))
               .succeedsWithin(Duration.ofMinutes(1));

@@ -9,6 +9,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
@@ -39,7 +40,7 @@ class DifferenceTransferTest extends StorePairFixture {
     writeSource(-1, Records.createRecord(0, 5000, new byte[1], 0, 1));
     writeSource(1, null);
     StoreBatch purge = source.beginBatch();
-    purge.changeKey(createKey(2), source.getMetadata(createKey(2)), null, null);
+    purge.changeKey(KeyWrite.createWhole(createKey(2), source.getMetadata(createKey(2)), null));
     purge.commit(TestStores.HEADER);
     replaceTableRows(source, (byte) 2);
   }
@@ -73,7 +74,8 @@ class DifferenceTransferTest extends StorePairFixture {
   void removesMoreKeysThanOneBatchHolds() {
     StoreBatch purge = source.beginBatch();
     for (int index = 3000; index < KEY_COUNT; index++) {
-      purge.changeKey(createKey(index), source.getMetadata(createKey(index)), null, null);
+      purge.changeKey(
+          KeyWrite.createWhole(createKey(index), source.getMetadata(createKey(index)), null));
     }
     purge.commit(TestStores.HEADER);
 

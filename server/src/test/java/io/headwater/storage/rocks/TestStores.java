@@ -12,6 +12,7 @@ import io.headwater.storage.EngineProvider;
 import io.headwater.storage.Export;
 import io.headwater.storage.Exporter;
 import io.headwater.storage.Family;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -82,10 +83,12 @@ public final class TestStores {
     boolean hasDelta = record != null && previous != null && previous.record() != null;
     StoreBatch batch = store.beginBatch();
     batch.changeKey(
-        key,
-        previous == null ? null : previous.metadata(),
-        KeyState.createState(key, version, record),
-        hasDelta ? Deltas.encodeDelta(previous.record(), record) : null);
+        KeyWrite.planWrite(
+            key,
+            previous == null ? null : previous.metadata(),
+            KeyState.createState(key, version, record),
+            hasDelta ? Deltas.encodeDelta(previous.record(), record) : null,
+            store::getBasePatch));
     batch.commit(HEADER);
   }
 

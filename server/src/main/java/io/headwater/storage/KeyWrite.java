@@ -1,0 +1,103 @@
+package io.headwater.storage;
+
+import io.headwater.delta.Patches;
+import io.headwater.record.BasePatch;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
+import io.headwater.record.Version;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a key, in the form in which it is stored. Storing it reads nothing, so only the
+ * replica that calls {@link #planWrite} needs the key's record (journal/blind-followers.md).
+ *
+ * @param previous the key's metadata before this change, earlier changes of the batch included
+ * @param next null removes the key without a tombstone
+ * @param base the new base record; null if the key keeps its base, or has no record
+ * @param patch leads from the base to the next record; null if the key has no record, or if only
+ *     {@code increment} is known
+ * @param increment if not null, the patch from the previous record, which may be stored instead of
+ *     {@code patch}
+ * @param record the next record, for the cache; null if this replica has not computed it
+ */
+public record KeyWrite(
+    Key key,
+    @Nullable KeyMetadata previous,
+    @Nullable KeyMetadata next,
+    byte @Nullable [] base,
+    @Nullable BasePatch patch,
+    byte @Nullable [] increment,
+    byte @Nullable [] record) {
+  /**
+   * A checkpoint composes an increment with the key's stored row. If the previous change is at most
+   * this many positions old, that row is still buffered or in memory.
+   */
+  private static final long MAX_INCREMENT_DISTANCE = 65_536;
+
+  /** An increment that saves fewer bytes is not worth the read of that row. */
+  private static final int MIN_SAVED_BYTES = 64;
+
+  /** A read composes all consecutive increments in the write buffer, so their number is bounded. */
+  private static final int MEAN_INCREMENT_COUNT = 32;
+
+  /** Returns the write that stores {@code next} without a patch; null removes the key. */
+  public static KeyWrite createWhole(
+      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next) {
+    KeyMetadata metadata = next == null ? null : next.metadata();
+    byte[] record = next == null ? null : next.record();
+    BasePatch patch = metadata == null || record == null ? null : BasePatch.createEmpty(metadata);
+    return new KeyWrite(key, previous, metadata, record, patch, null, record);
+  }
+
+  /**
+   * Chooses between a new base, a patch from the base and an increment.
+   *
+   * @param delta if not null, the delta from the previous record to that of {@code next}
+   * @param patchReader returns the patch of a key's previous record
+   */
+  public static KeyWrite planWrite(
+      Key key,
+      @Nullable KeyMetadata previous,
+      @Nullable KeyState next,
+      byte @Nullable [] delta,
+      Function<Key, BasePatch> patchReader) {
+    byte[] record = next == null ? null : next.record();
+    if (previous == null
+        || next == null
+        || record == null
+        || delta == null
+        || !MetadataRow.hasRecordRow(previous)
+        || !MetadataRow.hasRecordRow(next.metadata())
+        || delta.length > MetadataRow.getMaxPatchBytes(record.length)) {
+      return createWhole(key, previous, next);
+    }
+    byte[] increment = Patches.createPatch(previous.recordBytes(), delta, record);
+    BasePatch patch = increment == null ? null : composePatch(patchReader.apply(key), increment);
+    if (increment == null
+        || patch == null
+        || patch.bytes().length > MetadataRow.getMaxPatchBytes(record.length)) {
+      return createWhole(key, previous, next);
+    }
+    boolean incremental =
+        patch.bytes().length - increment.length >= MIN_SAVED_BYTES
+            && isRecent(previous.version(), next.metadata().version())
+            && next.metadata().hash().high() % MEAN_INCREMENT_COUNT != 0;
+    return new KeyWrite(
+        key, previous, next.metadata(), null, patch, incremental ? increment : null, record);
+  }
+
+  /** Returns the patch with the effect of {@code patch} and then {@code increment}. */
+  public static BasePatch composePatch(BasePatch patch, byte[] increment) {
+    return new BasePatch(
+        patch.baseId(),
+        patch.isEmpty() ? increment : Patches.composePatches(List.of(patch.bytes(), increment)));
+  }
+
+  private static boolean isRecent(Version previous, Version next) {
+    long distance = next.sequence() - previous.sequence();
+    return previous.epoch() == next.epoch() && distance > 0 && distance <= MAX_INCREMENT_DISTANCE;
+  }
+}
