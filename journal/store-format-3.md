@@ -149,7 +149,7 @@ Merge operands write the least, which was the expected winner. But a read then v
 instead of 2.0, for the leader and for every client. Uncomposed patches also need 1.8 times the rebases, whose table bytes are not included. Logging the patch from the base at *every* write took
 526 bytes with `sessions`; the table has it only at a key's first write per checkpoint. The `uniform` runs ended before most keys' first rebase, so their patches are smaller than in a steady state.
 
-Log entry version 4 replaces `replacedMetadata` with this, for each change:
+This is built, with the changes in [blind followers](blind-followers.md). Log entry version 4 replaces `replacedMetadata` with this, for each change:
 
 ```
 nullable previous KeyMetadata | next KeyMetadata, unless the row is removed | operation (1) | base identifier (4), with a patch | sized payload
