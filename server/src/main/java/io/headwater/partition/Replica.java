@@ -26,12 +26,14 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import io.headwater.storage.recent.EntryContext;
 import io.headwater.wal.GroupLog;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -378,13 +380,13 @@ public final class Replica implements ReadPipeline.Host {
       if (current != null) {
         proposals.add(current.leader.getEntryBuilder().takeProposal());
         entry = proposals.getLast().entry();
-        retainedSnapshot.prepareCommit(header.state(), entry.state());
+        beginEntry(batch, next.state(), entry.state());
         for (KeyMutation mutation : proposals.getLast().mutations()) {
           batchBytes += addWrite(mutation.write(), batch);
         }
       } else {
         entry = PartitionEntry.decodeEntry(raftEntry.payload());
-        retainedSnapshot.prepareCommit(header.state(), entry.state());
+        beginEntry(batch, next.state(), entry.state());
         for (KeyWrite write : resolver.resolveChanges(entry)) {
           batchBytes += addWrite(write, batch);
         }
@@ -415,6 +417,19 @@ public final class Replica implements ReadPipeline.Host {
       proposals.forEach(proposal -> current.leader.getScheduler().runTask(proposal.onApplied()));
       current.leader.getScheduler().runTask(current.listener::onEntriesApplied);
     }
+  }
+
+  private void beginEntry(StoreBatch batch, PartitionState before, PartitionState after) {
+    retainedSnapshot.prepareCommit(header.state(), after);
+    // A former source keeps the writes that no sink has confirmed, which it may have to list.
+    Version neededPosition =
+        after.role() == PartitionRole.SINK ? after.position() : after.confirmedPosition();
+    batch.beginEntry(
+        new EntryContext(
+            before.position(),
+            after.position(),
+            neededPosition,
+            context.clock().getWallTimeMillis()));
   }
 
   /** Returns the size of the largest record that {@code write} may have needed. */

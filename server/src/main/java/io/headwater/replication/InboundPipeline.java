@@ -327,6 +327,8 @@ final class InboundPipeline {
       case SourceMessage.Reserve _ -> {}
       case SourceMessage.Check check -> fullsyncReceiver.evaluateCheck(check);
       case SourceMessage.Sketch sketch -> fullsyncReceiver.answerSketch(sketch);
+      case SourceMessage.DivergenceRequest request ->
+          fullsyncReceiver.answerDivergenceRequest(request, Statements.getKeys(statements));
       case SourceMessage.VersionRequest request ->
           fullsyncReceiver.answerVersionRequest(request, Statements.getKeys(statements));
       case SourceMessage.Repair repair -> {

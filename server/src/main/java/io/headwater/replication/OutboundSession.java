@@ -202,7 +202,10 @@ final class OutboundSession {
       case SinkMessage.Refuse refuse -> receiveRefusal(refuse);
       case SinkMessage.Hello received -> receiveHello(received);
       case SinkMessage.Ack ack -> receiveAck(ack);
-      case SinkMessage.CheckReply _, SinkMessage.SketchReply _, SinkMessage.VersionReply _ ->
+      case SinkMessage.CheckReply _,
+          SinkMessage.DivergenceReply _,
+          SinkMessage.SketchReply _,
+          SinkMessage.VersionReply _ ->
           requireStreaming(message).fullsync.receiveReply(message, packet.statements());
       case SinkMessage.Restore restore -> receiveRestore(restore, packet.statements());
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What one sink of a source partition needs of the queue and of the change index. */
+/** What one sink of a source partition needs of the queue. */
 final class SinkBacklog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkBacklog.class);
 
@@ -62,35 +62,6 @@ final class SinkBacklog {
       return context.getAppliedState().position();
     }
     return Version.max(queueStart, record.streamPosition);
-  }
-
-  /**
-   * Returns the position through which the current session must find changed keys without the
-   * stream.
-   */
-  Version getSkippedThrough() {
-    StreamSender stream = currentStream.get();
-    return stream != null && stream.getGaps().getCoverage().hasGap()
-        ? stream.getGaps().getSkippedThrough()
-        : Version.ZERO;
-  }
-
-  /**
-   * Returns the lowest position, from {@code indexStart} on, at which the sink has or may get a
-   * gap.
-   */
-  Version findNeededIndexStart(Version indexStart) {
-    if (!indexStart.isAfter(record.completePosition)) {
-      return record.completePosition;
-    }
-    StreamSender stream = currentStream.get();
-    if (stream == null) {
-      return Version.max(indexStart, getOldestQueuedPosition());
-    }
-    // The first pass must scan, but the index serves the passes after overflows.
-    return indexStart.isAfter(stream.getGaps().getLastSkipStart())
-        ? Version.max(indexStart, record.streamPosition)
-        : indexStart;
   }
 
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */

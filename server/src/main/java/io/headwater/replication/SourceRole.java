@@ -7,7 +7,6 @@ import io.headwater.partition.log.QueueCursor;
 import io.headwater.partition.write.TombstonePurger;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
-import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.RequestRefusedException;
@@ -40,7 +39,6 @@ final class SourceRole implements SiteRole {
   private final LeaderContext context;
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
-  private final ChangeIndex changeIndex;
   private final RestartBarrier restartBarrier;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
@@ -52,7 +50,6 @@ final class SourceRole implements SiteRole {
     this.restartBarrier = restartBarrier;
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
-    this.changeIndex = new ChangeIndex(context, this::findNeededIndexStart);
     this.lastMarkNanos = context.getNanoTime();
     this.lastCheckpointNanos = lastMarkNanos;
     trackAddedSinks();
@@ -64,9 +61,6 @@ final class SourceRole implements SiteRole {
     dropRemovedSinks();
     discardLeadsOfResetSinks();
     sinks.values().forEach(SinkTracker::runTick);
-    changeIndex.extendIndex(
-        listBacklogs().map(SinkBacklog::getSkippedThrough).reduce(Version.ZERO, Version::max));
-
     restartBarrier.runTick(sinks.values());
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
@@ -271,22 +265,12 @@ final class SourceRole implements SiteRole {
         .reduce(context.getAppliedState().position(), Version::min);
   }
 
-  /**
-   * Returns the lowest position, from {@code indexStart} on, at which a sink has or may get a gap.
-   */
-  private Version findNeededIndexStart(Version indexStart) {
-    return listBacklogs()
-        .map(backlog -> backlog.findNeededIndexStart(indexStart))
-        .reduce(context.getAppliedState().position(), Version::min);
-  }
-
   private QueueCursor findQueueCursor(Version position) {
     return context.getReplica().getQueue().findCursor(position, context.getAppliedState());
   }
 
   /** Stores the sinks' progress and trims the queue to {@code queueStart}. */
   private void commitCheckpoint(QueueCursor queueStart) {
-    changeIndex.prepareTrim(queueStart);
     lastCheckpointNanos = context.getNanoTime();
     PartitionState evaluated = context.getPendingState().getState();
     Version confirmed =

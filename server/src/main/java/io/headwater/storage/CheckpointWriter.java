@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.KeyMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,11 @@ final class CheckpointWriter {
 
   private final Engine engine;
   private final Consumer<String> damageListener;
+  private final TreeSummary contents;
   private final List<Mutation> mutations = new ArrayList<>();
 
-  CheckpointWriter(Engine engine, Consumer<String> damageListener) {
+  CheckpointWriter(Engine engine, Consumer<String> damageListener, TreeSummary contents) {
+    this.contents = contents;
     this.engine = engine;
     this.damageListener = damageListener;
   }
@@ -32,6 +35,9 @@ final class CheckpointWriter {
       addKeyMutations(change);
     }
     changes.stateRows().addMutations(mutations);
+    mutations.addAll(
+        new RecentChangeRows(new BufferedView(changes, engine))
+            .createMutations(changes.changedKeys(), contents));
     mutations.addAll(stateMutations);
     engine.writeBatch(mutations);
   }

@@ -7,12 +7,14 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.storage.DifferenceFormat.ChunkType;
+import io.headwater.storage.recent.RecentChanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +207,11 @@ final class DifferenceExporter implements DatabaseExporter {
   private @Nullable ByteWriter encodeRows(EngineView view) {
     Table table = remainingTables.element();
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.ROWS).writeEnum(table);
+    // The whole index can take eight times the bytes of the keys' fingerprints.
+    BiPredicate<byte[], byte[]> filter =
+        table == Table.RECENT_CHANGES
+            ? new RecentChanges(new RecentChangeRows(view)).createNeededRowFilter()
+            : (_, _) -> true;
     try (EngineView.Cursor cursor = openTableCursor(view, table)) {
       while (chunk.getLength() < CHUNK_BYTES) {
         Row row = RowCursor.readRow(cursor);
@@ -217,9 +224,11 @@ final class DifferenceExporter implements DatabaseExporter {
           return null;
         }
         ByteReader content = RowChecksums.verifyChecksum(row.key(), row.value());
-        chunk.writeSizedBytes(
-            Arrays.copyOfRange(row.key(), Section.SUFFIX_OFFSET, row.key().length));
-        chunk.writeSizedBytes(content.readBytes(content.getRemaining()));
+        byte[] key = Arrays.copyOfRange(row.key(), Section.SUFFIX_OFFSET, row.key().length);
+        byte[] value = content.readBytes(content.getRemaining());
+        if (filter.test(key, value)) {
+          chunk.writeSizedBytes(key).writeSizedBytes(value);
+        }
         nextRowKey = RowKeys.getSuccessor(row.key());
       }
     }

@@ -4,6 +4,8 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A partition as of one batch. */
@@ -31,6 +33,11 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return snapshot.view.getMetadata(key);
+  }
+
+  @Override
+  public boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor) {
+    return new RecentChangeRows(snapshot.view).scanKeys(slotGroup, start, end, visitor);
   }
 
   /** The cursor reads the engine only, never the record cache. */

@@ -9,14 +9,17 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.cache.RecordCache;
+import io.headwater.storage.recent.EntryContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +82,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             scheduler,
             this,
             this::encodeState,
-            () -> new CheckpointWriter(engine, damage -> checkpointDamage = damage));
+            () ->
+                new CheckpointWriter(
+                    engine, damage -> checkpointDamage = damage, summarizeContents()));
     scheduler.addPartition(checkpointer);
   }
 
@@ -177,6 +182,13 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return keyRows.getMetadata(key);
+  }
+
+  @Override
+  public boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor) {
+    try (EnginePartitionSnapshot snapshot = openSnapshot()) {
+      return snapshot.scanChangedKeys(slotGroup, start, end, visitor);
+    }
   }
 
   @Override
@@ -329,6 +341,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     return indexes.getHead(section).findFirstRow(endKey, searchEndKey);
   }
 
+  private synchronized TreeSummary summarizeContents() {
+    return tree.summarizeLeaves(LeafRange.ALL);
+  }
+
   /** Resets the state in memory, and runs {@code replacement}, which replaces the engine's rows. */
   private void replaceContents(Runnable replacement) {
     differenceImporter = null;
@@ -423,6 +439,14 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     private long batchDeletedBytes;
 
     @Override
+    public void beginEntry(EntryContext entry) {
+      if (entry.restartsIndex()) {
+        steps.add(buffer::clearRecentChanges);
+      }
+      steps.add(() -> buffer.getChangedKeys().beginEntry(entry));
+    }
+
+    @Override
     public void changeKey(KeyWrite write) {
       Key key = write.key();
       KeyMetadata previous = write.previous();
@@ -436,6 +460,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       steps.add(
           () -> {
             buffer.changeKey(write);
+            buffer.getChangedKeys().appendChange(key, previous, metadata);
             indexes.changeKey(key, previous, metadata);
             tree.changeKey(key, previous, metadata);
             treeLog.markLeafChanged(key.getLeaf());
@@ -477,6 +502,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     /** Deletes all rows of every {@link Table}. */
     void clearTables() {
+      steps.add(buffer::clearRecentChanges);
       for (Table table : Table.values()) {
         Section section = table.getSection();
         deleteRowRange(section.getStartKey(), section.getEndKey());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,14 @@ public interface PartitionView {
 
   /** Like the other overload, for the keys whose hash is in {@code range}. */
   void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor);
+
+  /**
+   * Visits at least the keys of {@code slotGroup} that this replica has changed after the position
+   * {@code start} and through {@code end}, in any order and possibly repeatedly. Purged tombstones
+   * are no changes. Returns false if the index of recent changes does not reach back to {@code
+   * start}, so that some keys may be missing.
+   */
+  boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor);
 
   /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
   default void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {

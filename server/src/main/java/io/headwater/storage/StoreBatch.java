@@ -1,9 +1,15 @@
 package io.headwater.storage;
 
+import io.headwater.storage.recent.EntryContext;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to one partition that take effect together, in the order of the calls. */
 public interface StoreBatch {
+  /**
+   * Attributes the next key changes to {@code entry}, for {@link PartitionView#scanChangedKeys}.
+   */
+  void beginEntry(EntryContext entry);
+
   /** Replaces the state of a key, and updates the hash tree, the counters and the indexes. */
   void changeKey(KeyWrite write);
 

@@ -13,7 +13,7 @@ public enum Table {
   ADOPTED_KEYS(7),
   /** Repairs that release 0.2.0 or 0.3.0 stored, until a leader has applied or deleted them. */
   STAGED_CHANGES(8),
-  /** At the source, the keys that have changed since the position of a sink that lags. */
+  /** Only log entries of releases through 0.3.0 name it. Their rows are ignored. */
   CHANGE_INDEX(9),
   /** Lost writes and conflicts. */
   UNRESOLVED_WRITES(10),
@@ -40,7 +40,9 @@ public enum Table {
   /** The states that a repair replaces and that must be listed as lost writes. */
   DIVERGED_KEYS(21),
   /** The keys that reads are refused for. */
-  QUARANTINED_KEYS(22);
+  QUARANTINED_KEYS(22),
+  /** Written by checkpoints, never by log entries: see {@link RecentChangeRows}. */
+  RECENT_CHANGES(64);
 
   private final int sectionNumber;
 

@@ -1,6 +1,7 @@
 package io.headwater.storage;
 
 import io.headwater.record.Key;
+import io.headwater.storage.recent.ChangedKeyLog;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -48,7 +49,9 @@ final class WriteBuffer implements EngineView {
     /** See {@link PartitionSnapshot#openCheckpointSnapshot}. */
     Snapshot openCheckpointSnapshot() {
       var keyLog = new KeyChangeLog();
-      var noChanges = new BufferedChanges(keyLog, keyLog.getEndAddress(), RowChanges.NONE);
+      var noChanges =
+          new BufferedChanges(
+              keyLog, keyLog.getEndAddress(), RowChanges.NONE, new ChangedKeyLog(false));
       return new Snapshot(
           null,
           QueueRange.EMPTY,
@@ -94,6 +97,7 @@ final class WriteBuffer implements EngineView {
   private final Engine engine;
   private KeyChangeLog keyLog = new KeyChangeLog();
   private RowChanges stateRows = RowChanges.NONE;
+  private ChangedKeyLog changedKeys = new ChangedKeyLog(false);
   private volatile State state;
 
   WriteBuffer(Engine engine) {
@@ -103,6 +107,18 @@ final class WriteBuffer implements EngineView {
 
   void changeKey(KeyWrite write) {
     keyLog.appendChange(write);
+  }
+
+  /** Returns the log of the active changes for {@link Table#RECENT_CHANGES}. */
+  ChangedKeyLog getChangedKeys() {
+    return changedKeys;
+  }
+
+  /** Empties the index of recent changes, with its buffered part. */
+  void clearRecentChanges() {
+    Section section = Table.RECENT_CHANGES.getSection();
+    stateRows = stateRows.deleteRange(section.getStartKey(), section.getEndKey());
+    changedKeys = new ChangedKeyLog(true);
   }
 
   void changeRows(UnaryOperator<RowChanges> change) {
@@ -143,6 +159,7 @@ final class WriteBuffer implements EngineView {
     Frozen frozen = state.frozen;
     return keyLog.getHeapBytes()
         + stateRows.getHeapBytes()
+        + changedKeys.getHeapBytes()
         + (frozen == null ? 0 : frozen.heapBytes);
   }
 
@@ -227,12 +244,13 @@ final class WriteBuffer implements EngineView {
 
   private void restartChanges(@Nullable Frozen frozen) {
     keyLog = new KeyChangeLog();
+    changedKeys = new ChangedKeyLog(false);
     stateRows = RowChanges.NONE;
     State previous = state;
     state = new State(captureChanges(), frozen, previous.header, previous.queueRange);
   }
 
   private BufferedChanges captureChanges() {
-    return new BufferedChanges(keyLog, keyLog.getEndAddress(), stateRows);
+    return new BufferedChanges(keyLog, keyLog.getEndAddress(), stateRows, changedKeys);
   }
 }

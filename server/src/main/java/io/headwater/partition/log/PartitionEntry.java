@@ -71,6 +71,9 @@ public record PartitionEntry(
     }
 
     public void addToBatch(StoreBatch batch) {
+      if (table == Table.CHANGE_INDEX) {
+        return;
+      }
       switch (kind) {
         case DELETE -> batch.deleteRow(table, key);
         case PUT -> batch.putRow(table, key, argument);

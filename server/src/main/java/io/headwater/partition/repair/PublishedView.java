@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,11 @@ public final class PublishedView implements PartitionView {
     var scan = new MergingScan(range, visitor);
     snapshot.scanMetadata(range, scan::visitStoredKey);
     scan.visitRowsBefore(null);
+  }
+
+  @Override
+  public boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor) {
+    return snapshot.scanChangedKeys(slotGroup, start, end, visitor);
   }
 
   @Override

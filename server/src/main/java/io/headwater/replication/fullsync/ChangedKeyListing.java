@@ -6,36 +6,30 @@ import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.RepairSender.Candidate;
 import io.headwater.replication.session.SessionScope;
-import io.headwater.replication.state.ChangeIndex;
-import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.LeaderContext;
-import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
 import io.headwater.replication.stream.RangePhase;
-import io.headwater.replication.stream.RepairStream;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the keys of one range that changed after {@link GapTracker#getRepairedThrough}, in key
- * order and page by page. It reads the {@link ChangeIndex} if that covers the gap, and otherwise
- * scans the metadata of the leaves that changed. One page is read at a time, in the background.
+ * order and page by page. It reads the index of recent changes if that covers the gap, and
+ * otherwise scans the metadata of the leaves that changed. One page is read at a time, in the
+ * background.
  */
 final class ChangedKeyListing {
   /** A range grows until its listing reads this many keys, unless one slot group has more. */
@@ -60,102 +54,69 @@ final class ChangedKeyListing {
   private final Version complete;
   private final Version repairedThrough;
   private final Version skippedThrough;
-  private final Version generationStart;
+  private final BitSet changedLeaves;
+  private final long changedLeafKeyCount;
+  private final long changeCount;
 
-  /** The leaves to scan, or null if the index is read. */
-  private final @Nullable BitSet changedLeaves;
+  /** Background reads change these fields, and the partition's thread reads them in between. */
+  private boolean readsIndex;
 
-  private final long estimatedKeyCount;
+  private long estimatedKeyCount;
+  private long readKeyCount;
   private @Nullable Key lastListedKey;
-
-  private ChangedKeyListing(
-      LeaderContext context,
-      ActiveRange range,
-      Version repairedThrough,
-      Version skippedThrough,
-      Version generationStart,
-      @Nullable BitSet changedLeaves,
-      long estimatedKeyCount) {
-    this.context = context;
-    this.range = range;
-    this.complete = range.getCompletePosition();
-    this.repairedThrough = repairedThrough;
-    this.skippedThrough = skippedThrough;
-    this.generationStart = generationStart;
-    this.changedLeaves = changedLeaves;
-    this.estimatedKeyCount = estimatedKeyCount;
-  }
 
   /**
    * Activates the waiting slot groups from {@code firstSlotGroup} that have one complete position.
-   * Returns null if the index will cover their gap soon, but does not yet.
+   * The session's {@code previous} listing predicts how many keys they have.
    */
-  static @Nullable ChangedKeyListing startListing(
-      LeaderContext context, RepairStream stream, int firstSlotGroup) {
-    GapTracker gaps = stream.getGaps();
-    Version skippedThrough = gaps.getSkippedThrough();
+  ChangedKeyListing(
+      LeaderContext context,
+      GapTracker gaps,
+      int firstSlotGroup,
+      @Nullable ChangedKeyListing previous) {
+    this.context = context;
     int firstLeaf = LeafRange.getSlotGroupLeaves(firstSlotGroup).start();
-    Version complete = gaps.getCoverage().getCompletePosition(firstLeaf, skippedThrough);
-    IndexExtent index =
-        ReplicationState.decodeState(context.getReplica().getAppliedReplicationState())
-            .source
-            .changeIndex;
-    Version repairedThrough = gaps.getRepairedThrough(firstSlotGroup);
-    IndexExtent evaluatedIndex = context.state().source.changeIndex;
-    IndexExtent.Generation generation =
-        (evaluatedIndex.start().equals(index.start()) ? evaluatedIndex : index)
-            .findGeneration(repairedThrough);
-    long indexedKeyCount = Math.max(0, index.keyCount() - generation.earlierKeyCount());
-    IntPredicate prefersIndex =
-        group ->
-            !stream.isFrozen()
-                && !index.start().isAfter(repairedThrough)
-                && !(repairedThrough.isAfter(complete)
-                    && isScanCheaper(context.getStore(), group, repairedThrough, indexedKeyCount));
-    boolean readsIndex = prefersIndex.test(firstSlotGroup);
-    if (readsIndex && skippedThrough.isAfter(index.end().position())) {
-      return null;
-    }
-    BitSet changedLeaves = readsIndex ? null : new BitSet();
-    long keyCount = 0;
+    skippedThrough = gaps.getSkippedThrough();
+    complete = gaps.getCoverage().getCompletePosition(firstLeaf, skippedThrough);
+    repairedThrough = gaps.getRepairedThrough(firstSlotGroup);
+    readsIndex = !repairedThrough.equals(Version.ZERO);
+    changedLeaves = new BitSet();
+    long groupChangeCount = estimateChangeCount(repairedThrough, skippedThrough);
+    double keysPerChange = previous == null ? 1 : previous.getKeysPerChange();
+    long leafKeyCount = 0;
     int endLeaf = firstLeaf;
-    for (int group = firstSlotGroup;
+    int group = firstSlotGroup;
+    for (;
         group < Key.SLOT_GROUP_COUNT
-            && keyCount < RANGE_KEYS
+            && estimatedKeyCount < RANGE_KEYS
             && gaps.isWaiting(group)
             && gaps.getRepairedThrough(group).equals(repairedThrough)
-            && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete)
-            && prefersIndex.test(group) == readsIndex;
+            && gaps.getCoverage().getCompletePosition(endLeaf, skippedThrough).equals(complete);
         group++) {
       LeafRange leaves = LeafRange.getSlotGroupLeaves(group);
-      keyCount +=
-          changedLeaves == null
-              ? indexedKeyCount / Key.SLOT_GROUP_COUNT
-              : selectChangedLeaves(context.getStore(), leaves, repairedThrough, changedLeaves);
+      long keyCount =
+          selectChangedLeaves(context.getStore(), leaves, repairedThrough, changedLeaves);
+      leafKeyCount += keyCount;
+      estimatedKeyCount +=
+          readsIndex
+              ? Math.min(keyCount, (long) (keysPerChange * (double) groupChangeCount))
+              : keyCount;
       endLeaf = leaves.end();
     }
-    ActiveRange range =
+    changedLeafKeyCount = leafKeyCount;
+    changeCount = groupChangeCount * (group - firstSlotGroup);
+    range =
         gaps.activateRange(
             new LeafRange(firstLeaf, endLeaf), complete, new RangePhase.Repairing(null));
-    return new ChangedKeyListing(
-        context,
-        range,
-        repairedThrough,
-        skippedThrough,
-        generation.start(),
-        changedLeaves,
-        keyCount);
   }
 
-  /** The index still names the keys that an earlier pass has repaired. */
-  private static boolean isScanCheaper(
-      PartitionStore store, int slotGroup, Version repairedThrough, long indexedKeyCount) {
-    LeafRange leaves = LeafRange.getSlotGroupLeaves(slotGroup);
-    double keyShare =
-        (double) store.summarizeLeaves(leaves).keyCount()
-            / (double) Math.max(1, store.getKeyCount());
-    return (double) selectChangedLeaves(store, leaves, repairedThrough, new BitSet())
-        <= keyShare * (double) indexedKeyCount;
+  /** Returns an average slot group's share of the changes between two positions, at least 1. */
+  static long estimateChangeCount(Version start, Version end) {
+    return Math.max(0, end.sequence() - start.sequence()) / Key.SLOT_GROUP_COUNT + 1;
+  }
+
+  private double getKeysPerChange() {
+    return (double) readKeyCount / (double) changeCount;
   }
 
   /** Adds the {@code leaves} that changed after {@code complete}, and returns their key count. */
@@ -183,10 +144,7 @@ final class ChangedKeyListing {
         Math.min(estimatedKeyCount, MAX_PAGE_KEYS) * Fullsync.METADATA_BYTES_PER_KEY,
         view -> {
           try (retained) {
-            Page page =
-                changedLeaves == null
-                    ? readIndex(view, maxBytes)
-                    : scanLeaves(view, changedLeaves, maxBytes);
+            Page page = readsIndex ? readIndex(view, maxBytes) : scanLeaves(view, maxBytes);
             return retained == null || complete.equals(Version.ZERO)
                 ? page
                 : new Page(markRetainedKeys(page.candidates, retained), page.last);
@@ -196,34 +154,21 @@ final class ChangedKeyListing {
   }
 
   private Page readIndex(PartitionView view, long maxBytes) {
-    var page =
-        new BiConsumer<Key, Version>() {
-          private final NavigableSet<Key> keys = new TreeSet<>();
-          private long keyBytes;
-          private @Nullable Key firstOmittedKey;
-
-          @Override
-          public void accept(Key key, Version firstChange) {
-            if (!firstChange.isAfter(skippedThrough)
-                && isUnlisted(key)
-                && (firstOmittedKey == null || key.compareTo(firstOmittedKey) < 0)
-                && keys.add(key)) {
-              keyBytes += ListingMemory.estimateHeapBytes(key);
-              while (keys.size() > MAX_PAGE_KEYS || (keyBytes > maxBytes && keys.size() > 1)) {
-                firstOmittedKey = keys.removeLast();
-                keyBytes -= ListingMemory.estimateHeapBytes(firstOmittedKey);
-              }
-            }
-          }
-        };
-    LeafRange leaves = range.getLeaves();
-    for (int group = leaves.getFirstSlotGroup(); group < leaves.getEndSlotGroup(); group++) {
-      ChangeIndex.scanKeys(view, group, generationStart, page);
+    var page = new ChangedKeyPage(lastListedKey, MAX_PAGE_KEYS, maxBytes);
+    for (int group : SlotGroups.listGroups(range.getLeaves().getSlotGroups())) {
+      if (page.acceptsSlotGroup(group)
+          && !view.scanChangedKeys(group, repairedThrough, skippedThrough, page::addKey)) {
+        // The next page scans, and is charged for that.
+        readsIndex = false;
+        estimatedKeyCount = changedLeafKeyCount;
+        return new Page(List.of(), false);
+      }
     }
+    List<Key> keys = page.getKeys();
+    readKeyCount += keys.size();
     List<Candidate> candidates = new ArrayList<>();
-    Iterator<@Nullable KeyMetadata> allMetadata =
-        view.getAllMetadata(List.copyOf(page.keys)).iterator();
-    for (Key key : page.keys) {
+    Iterator<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys).iterator();
+    for (Key key : keys) {
       KeyMetadata metadata = allMetadata.next();
       if (metadata == null) {
         // Its tombstone has been purged.
@@ -233,10 +178,10 @@ final class ChangedKeyListing {
       }
       lastListedKey = key;
     }
-    return new Page(candidates, page.firstOmittedKey == null);
+    return new Page(candidates, page.isLast());
   }
 
-  private Page scanLeaves(PartitionView view, BitSet leaves, long maxBytes) {
+  private Page scanLeaves(PartitionView view, long maxBytes) {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private final List<Candidate> candidates = new ArrayList<>();
@@ -264,12 +209,13 @@ final class ChangedKeyListing {
         };
     var unlisted =
         new HashRange(lastListedKey == null ? 0 : lastListedKey.getHash(), HashRange.ALL.last());
-    for (LeafRange run : LeafRange.findRanges(leaves)) {
+    for (LeafRange run : LeafRange.findRanges(changedLeaves)) {
       HashRange hashes = HashRange.convertLeaves(run).findIntersection(unlisted);
       if (!scan.stopped && hashes != null) {
         view.scanMetadata(hashes, scan);
       }
     }
+    readKeyCount += scan.scannedCount;
     return new Page(scan.candidates, !scan.stopped);
   }
 

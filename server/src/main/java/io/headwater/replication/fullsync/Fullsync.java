@@ -41,11 +41,13 @@ public final class Fullsync {
   private final RepairSender repairs;
   private final ListingMemory memory;
   private final RangeComparison comparison;
+  private final DivergedKeyExchange divergedKeys;
   private final SketchExchange sketches;
 
   /** The listing that has further pages. */
   private @Nullable ChangedKeyListing listing;
 
+  private @Nullable ChangedKeyListing previousListing;
   private int nextSlotGroup;
   private boolean reading;
   private boolean rootCheckNeeded = true;
@@ -66,6 +68,7 @@ public final class Fullsync {
     this.repairs =
         new RepairSender(context, window, stream, requests, memory, this::advanceFullsync);
     this.comparison = new RangeComparison(context, window, stream, requests);
+    this.divergedKeys = new DivergedKeyExchange(context, window, stream, requests, repairs, memory);
     this.sketches =
         new SketchExchange(context, window, stream, requests, repairs, memory, this::finishSketch);
     this.nextSlotGroup =
@@ -113,6 +116,8 @@ public final class Fullsync {
     switch (message) {
       case SinkMessage.CheckReply reply -> comparison.receiveReply(reply);
       case SinkMessage.VersionReply reply -> repairs.receiveVersionReply(reply, statements);
+      case SinkMessage.DivergenceReply reply ->
+          divergedKeys.receiveReply(reply, Statements.getKeys(statements));
       case SinkMessage.SketchReply reply ->
           sketches.receiveSketchReply(reply, Statements.getKeys(statements));
       default ->
@@ -149,7 +154,7 @@ public final class Fullsync {
           verifiedGaps = new VerifiedGaps(coverage, gaps.getSkippedThrough());
           return true;
         },
-        (_, differingParts) -> {
+        (_, differingParts, _) -> {
           boolean knownGap = Objects.requireNonNull(verifiedGaps).coverage.hasGap();
           verifiedGaps = null;
           verificationInFlight = false;
@@ -168,7 +173,7 @@ public final class Fullsync {
     compareRange(
         range,
         0,
-        (position, differingParts) -> {
+        (position, differingParts, _) -> {
           if (differingParts.isEmpty()) {
             requests.completeFullsync(requestNumber);
           } else if (gaps.isActive(range)) {
@@ -186,7 +191,7 @@ public final class Fullsync {
         range.getLeaves(),
         true,
         () -> gaps.isActive(range),
-        (position, differingParts) -> {
+        (position, differingParts, diverged) -> {
           if (differingParts.isEmpty()) {
             gaps.recordEquality(range, position);
             // Such replies arrive in order, so this comparison precedes that of the verification.
@@ -195,10 +200,13 @@ public final class Fullsync {
             }
           } else if (gaps.isActive(range)) {
             gaps.getCoverage().openGap(range.getLeaves(), position);
-            range.setPhase(
-                new RangePhase.Sketching(sketchCount, sketches.addParts(range, differingParts)));
+            int partCount =
+                diverged && divergedKeys.tryAddRange(range, () -> finishRepairs(range, sketchCount))
+                    ? 1
+                    : sketches.addParts(range, differingParts);
+            range.setPhase(new RangePhase.Sketching(sketchCount, partCount));
           }
-          handler.onCompared(position, differingParts);
+          handler.onCompared(position, differingParts, diverged);
         });
   }
 
@@ -214,14 +222,15 @@ public final class Fullsync {
 
   private void finishRepairs(ActiveRange range, int sketchCount) {
     if (!gaps.releaseIfInterrupted(range)) {
-      compareRange(range, sketchCount, (_, _) -> {});
+      compareRange(range, sketchCount, (_, _, _) -> {});
     }
   }
 
   private boolean hasRangeToRead() {
-    return sketches.hasParts()
-        ? sketches.hasCapacity()
-        : listing != null || findWaitingSlotGroup() >= 0;
+    return divergedKeys.isRequestDue()
+        || (sketches.hasParts()
+            ? sketches.hasCapacity()
+            : listing != null || findWaitingSlotGroup() >= 0);
   }
 
   private int findWaitingSlotGroup() {
@@ -241,16 +250,17 @@ public final class Fullsync {
   private void readNextRange(long maxBytes) {
     if (!hasRangeToRead()) {
       reading = false;
+    } else if (divergedKeys.isRequestDue()) {
+      divergedKeys.sendRequest(maxBytes);
+      finishRead();
     } else if (sketches.hasParts()) {
       sketches.sendSketch(maxBytes, this::finishRead);
     } else {
       if (listing == null) {
-        listing = ChangedKeyListing.startListing(context, stream, findWaitingSlotGroup());
+        listing = new ChangedKeyListing(context, gaps, findWaitingSlotGroup(), previousListing);
+        previousListing = listing;
       }
-      reading = listing != null;
-      if (listing != null) {
-        listNextPage(listing, maxBytes);
-      }
+      listNextPage(listing, maxBytes);
     }
   }
 

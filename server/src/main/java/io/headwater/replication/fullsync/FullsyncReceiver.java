@@ -47,6 +47,7 @@ public final class FullsyncReceiver {
   private final InboundBatches batches;
   private final StatementApplier applier;
   private final RepairTarget target;
+  private final DivergedKeyReader divergedKeys;
   private final Map<Long, RequestedKeys> requestedKeys = new HashMap<>();
 
   public FullsyncReceiver(
@@ -62,6 +63,7 @@ public final class FullsyncReceiver {
     this.batches = batches;
     this.applier = applier;
     this.target = target;
+    this.divergedKeys = new DivergedKeyReader(context, scope, target);
   }
 
   /** Compares the hash of {@code check}. All entries must be applied. */
@@ -91,8 +93,15 @@ public final class FullsyncReceiver {
   }
 
   private void sendCheckReply(SourceMessage.Check check, @Nullable List<Long> partHashes) {
-    batches.runAfterCommit(
-        () -> channel.sendMessage(new SinkMessage.CheckReply(check.requestId(), partHashes)));
+    boolean diverged = partHashes != null && divergedKeys.hasDivergence(check.range());
+    var reply = new SinkMessage.CheckReply(check.requestId(), partHashes, diverged);
+    batches.runAfterCommit(() -> channel.sendMessage(reply));
+  }
+
+  /** {@code cursor} is empty, or has the last key of the previous reply. */
+  public void answerDivergenceRequest(SourceMessage.DivergenceRequest request, List<Key> cursor) {
+    divergedKeys.answerRequest(
+        request, cursor.isEmpty() ? null : cursor.getLast(), channel::sendReply);
   }
 
   public void answerSketch(SourceMessage.Sketch sketch) {

@@ -18,9 +18,9 @@ import java.util.function.BooleanSupplier;
 
 /** The source's side of the hash comparisons of one session. */
 final class RangeComparison {
-  /** Gets the result of a comparison at {@code position}. */
+  /** Gets the result of a comparison at {@code position}; see {@link SinkMessage.CheckReply}. */
   interface Handler {
-    void onCompared(Version position, List<LeafRange> differingParts);
+    void onCompared(Version position, List<LeafRange> differingParts, boolean diverged);
   }
 
   private record SentCheck(
@@ -94,6 +94,6 @@ final class RangeComparison {
         differingParts.add(sent.range);
       }
     }
-    sent.handler.onCompared(sent.position, differingParts);
+    sent.handler.onCompared(sent.position, differingParts, reply.diverged());
   }
 }

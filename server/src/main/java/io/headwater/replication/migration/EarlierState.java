@@ -17,7 +17,6 @@ import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.ClockOffset;
 import io.headwater.replication.state.GroupState;
 import io.headwater.replication.state.Incidents;
-import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ReplicationState.TableMigration;
 import io.headwater.replication.state.SinkRecord;
@@ -196,7 +195,7 @@ final class EarlierState {
   private void readVersion2Fields() {
     var _ =
         reader.readList(input -> Map.entry(input.readVarintAsInt(), RecordHash.readFrom(input)));
-    state.source.changeIndex = IndexExtent.readFrom(reader);
+    skipChangeIndexExtent();
     state.incidents = Incidents.readFrom(reader, formatVersion);
     adoptingExclusively = reader.readBoolean();
     if (adoptingExclusively) {
@@ -210,6 +209,12 @@ final class EarlierState {
     handedOver = reader.readBoolean();
     tombstoneHorizon =
         readMap(Version::readFrom).values().stream().reduce(tombstoneHorizon, Version::max);
+  }
+
+  private void skipChangeIndexExtent() {
+    var _ = Version.readFrom(reader);
+    var _ = Version.readFrom(reader);
+    skipVarints(3);
   }
 
   private void readVersion3Fields() {

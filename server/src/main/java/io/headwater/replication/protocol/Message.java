@@ -2,6 +2,7 @@ package io.headwater.replication.protocol;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 
 /**
@@ -39,7 +40,9 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     PROBE_REPLY,
     COPY_REQUEST,
     COPY_REFUSAL,
-    UNKNOWN_POSITION
+    UNKNOWN_POSITION,
+    DIVERGENCE_REQUEST,
+    DIVERGENCE_REPLY
   }
 
   void writeTo(ByteWriter writer);
@@ -81,10 +84,12 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case RESET -> new SinkMessage.Reset();
       case HELLO -> SinkMessage.Hello.readFrom(reader);
       case ACK -> SinkMessage.Ack.readFrom(reader);
-      case CHECK_REPLY ->
-          new SinkMessage.CheckReply(
-              reader.readVarint(),
-              reader.readNullable(input -> input.readList(ByteReader::readLong)));
+      case CHECK_REPLY -> SinkMessage.CheckReply.readFrom(reader);
+      case DIVERGENCE_REQUEST ->
+          new SourceMessage.DivergenceRequest(
+              reader.readVarint(), LeafRange.readFrom(reader), reader.readVarintAsInt());
+      case DIVERGENCE_REPLY ->
+          new SinkMessage.DivergenceReply(reader.readVarint(), reader.readBoolean());
       case SKETCH_REPLY -> SinkMessage.SketchReply.readFrom(reader);
       case VERSION_REPLY -> SinkMessage.VersionReply.readFrom(reader);
       case RESTORE -> SinkMessage.Restore.readFrom(reader);

@@ -189,13 +189,37 @@ public sealed interface SinkMessage extends Message {
    *
    * @param partHashes null if the hashes are equal; otherwise, for a binding check, the low half of
    *     the hash of each of {@link #PART_COUNT} equal parts of the range
+   * @param diverged whether the hashes differ, and a {@link SourceMessage.DivergenceRequest} may
+   *     find the cause
    */
-  record CheckReply(long requestId, @Nullable List<Long> partHashes) implements SinkMessage {
+  record CheckReply(long requestId, @Nullable List<Long> partHashes, boolean diverged)
+      implements SinkMessage {
     public static final int PART_COUNT = 64;
+
+    static CheckReply readFrom(ByteReader reader) {
+      long requestId = reader.readVarint();
+      List<Long> partHashes = reader.readNullable(input -> input.readList(ByteReader::readLong));
+      return new CheckReply(requestId, partHashes, partHashes != null && reader.readBoolean());
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writeHashes(partHashes, writer.writeEnum(Type.CHECK_REPLY).writeVarint(requestId));
+      if (partHashes != null) {
+        writer.writeBoolean(diverged);
+      }
+    }
+  }
+
+  /**
+   * Answers a {@link SourceMessage.DivergenceRequest}. The statements name the keys, in order.
+   *
+   * @param last whether the range has no later key
+   */
+  record DivergenceReply(long requestId, boolean last) implements SinkMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.DIVERGENCE_REPLY).writeVarint(requestId).writeBoolean(last);
     }
   }
 

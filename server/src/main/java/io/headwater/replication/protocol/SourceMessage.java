@@ -174,6 +174,21 @@ public sealed interface SourceMessage extends Message {
   }
 
   /**
+   * Asks for the keys of {@code range} whose records at the sink are outside the source's history.
+   * A statement, if there is one, names the key after which the reply starts.
+   *
+   * @param maxReplyBytes the heap that the source has reserved for the keys of the reply
+   */
+  record DivergenceRequest(long requestId, LeafRange range, int maxReplyBytes)
+      implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      range.writeTo(writer.writeEnum(Type.DIVERGENCE_REQUEST).writeVarint(requestId));
+      writer.writeVarint(maxReplyBytes);
+    }
+  }
+
+  /**
    * Gives a {@code SetSketch} of the record hashes of {@code range} at the stream position.
    *
    * @param keyCount the number of those records

@@ -37,9 +37,6 @@ public final class SourceState {
    */
   public long emptyThroughMillis;
 
-  /** What its change index covers. */
-  public IndexExtent changeIndex = IndexExtent.EMPTY;
-
   /**
    * Returns the position through which deletes may have left no tombstone because {@code sinkName}
    * was not a sink, or {@link Version#ZERO}.
@@ -94,7 +91,6 @@ public final class SourceState {
     drainRevision = reader.readVarint();
     activeMillis = reader.readVarint();
     emptyThroughMillis = reader.readVarint();
-    changeIndex = IndexExtent.readFrom(reader);
   }
 
   void writeTo(ByteWriter writer) {
@@ -108,7 +104,6 @@ public final class SourceState {
         (sink, output) -> sink.getValue().writeTo(output.writeString(sink.getKey())));
     writer.writeVarint(additionRevision).writeVarint(drainRevision).writeVarint(activeMillis);
     writer.writeVarint(emptyThroughMillis);
-    changeIndex.writeTo(writer);
   }
 
   /** Returns whether this source has lost writes that one of its sinks holds. */

@@ -73,7 +73,6 @@ public final class GapTracker {
 
   private final SequencedSet<Integer> priorityGroups = new LinkedHashSet<>();
   private Version skippedThrough;
-  private Version lastSkipStart = Version.ZERO;
 
   public GapTracker(Coverage coverage, Version start, long heapShareBytes) {
     this.maxTrackedChanges =
@@ -92,13 +91,7 @@ public final class GapTracker {
     return skippedThrough;
   }
 
-  /** Returns where the last skip after the session's start began, or {@link Version#ZERO}. */
-  public Version getLastSkipStart() {
-    return lastSkipStart;
-  }
-
   void recordSkip(Version from, Version through) {
-    lastSkipStart = from;
     coverage.openGap(LeafRange.ALL, from);
     skippedThrough = through;
     for (ActiveRange range : activeRanges) {

@@ -15,6 +15,9 @@ public sealed interface RangePhase {
   /** Its hash is being compared, after {@code sketchCount} rounds of {@link Sketching}. */
   record Comparing(int sketchCount) implements RangePhase {}
 
-  /** Sketches are finding the keys of {@code partCount} parts that still differ. */
+  /**
+   * Sketches, or the receiver's list of its diverged keys, are finding the keys of {@code
+   * partCount} parts that still differ.
+   */
   record Sketching(int sketchCount, int partCount) implements RangePhase {}
 }

@@ -13,10 +13,8 @@ import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SlotGroupMap;
 import io.headwater.replication.protocol.SourcePeriod;
 import io.headwater.replication.protocol.SourceTime;
-import io.headwater.replication.state.ChangeIndex;
 import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.GroupState;
-import io.headwater.replication.state.IndexExtent;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkProgress;
@@ -40,7 +38,6 @@ public final class EpochTransitions {
   public static void promiseEpoch(LeaderContext context, SiteDirective directive) {
     ReplicationState state = context.state();
     new GroupRepairs(context).discardChanges();
-    ChangeIndex.restartIndex(context, IndexExtent.EMPTY.end());
     state.compensateClockStep(context.getClock());
     closeUnforkedPeriods(context, directive);
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
@@ -205,8 +202,6 @@ public final class EpochTransitions {
     PartitionState source =
         context.getPendingState().getState().withRole(PartitionRole.SOURCE, branch.getStart());
     context.getEntryBuilder().setState(source.withRetention(queueStart, Version.ZERO));
-    // The index does not span epochs.
-    ChangeIndex.restartIndex(context, source.getQueueEnd());
   }
 
   /**

@@ -35,7 +35,8 @@ final class ObservedStores {
           if (result instanceof PartitionStore opened
               && (int) arguments[0] < deployment.parameters.partitionCount()) {
             return observePartition(
-                deployment.storeDecorator.apply(opened),
+                deployment.storeDecorator.apply(
+                    CompleteListings.observeStore(opened, deployment.log)),
                 deployment.history.getLog(site, (int) arguments[0]),
                 deployment);
           }

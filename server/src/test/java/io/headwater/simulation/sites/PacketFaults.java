@@ -66,6 +66,7 @@ final class PacketFaults {
   private void recordPacket(String remoteSite, SiteNode node, Packet packet, Message message) {
     switch (message) {
       case SourceMessage.Sketch _ -> deployment.log.countEvent("sketches");
+      case SourceMessage.DivergenceRequest _ -> deployment.log.countEvent("divergence requests");
       case SourceMessage.Skip _ -> deployment.log.countEvent("skips after an overflow");
       case SourceMessage.Repair _ -> deployment.log.countEvent("repair chunks");
       case SourceMessage.Start start -> countSkippedBacklog(node.site, packet.partition(), start);

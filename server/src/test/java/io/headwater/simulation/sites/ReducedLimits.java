@@ -34,6 +34,7 @@ public final class ReducedLimits extends TransformingLoader {
           new Limit("replication.LostWriteRequests", "MAX_PAGE_BYTES", 256),
           new Limit("replication.fullsync.ChangedKeyListing", "RANGE_KEYS", 1),
           new Limit("replication.fullsync.ChangedKeyListing", "MAX_PAGE_KEYS", 1),
+          new Limit("replication.fullsync.DivergedKeyReader", "MAX_PAGE_KEYS", 1),
           new Limit("replication.fullsync.RepairReader", "MAX_REPAIR_BYTES", 64),
           new Limit("replication.fullsync.RepairSender", "MAX_CHUNK_KEYS", 1),
           new Limit("replication.fullsync.SketchExchange", "MAX_REPLY_BYTES", 64),
@@ -41,7 +42,12 @@ public final class ReducedLimits extends TransformingLoader {
           new Limit("replication.lostwrites.LostTransactions", "PAGE_BYTES", 64),
           new Limit("replication.lostwrites.RestorePage", "MAX_ROW_COUNT", 1),
           new Limit("replication.stream.DivergentTombstones", "MAX_PAGE_HEAP_BYTES", 128),
-          new Limit("replication.stream.StreamSender", "MAX_PACKET_RECORD_BYTES", 64));
+          new Limit("replication.stream.StreamSender", "MAX_PACKET_RECORD_BYTES", 64),
+          new Limit("storage.recent.RecentChanges", "MAX_CHUNK_BYTES", 16),
+          new Limit("storage.recent.Retention", "BYTES_PER_STORED_KEY", 1),
+          new Limit("storage.recent.Retention", "MIN_BOUND_BYTES", 64),
+          new Limit("storage.recent.Retention", "SEGMENT_MILLIS", 500),
+          new Limit("storage.recent.Retention", "RETAINED_MILLIS", 500));
 
   private static final ReducedLimits LOADER = new ReducedLimits();
 

@@ -333,7 +333,7 @@ final class TakeoverRegressionTest {
     sites.promoteSite(sites.siteB, 0);
     sites.deployment.packets.filter =
         (_, toSite, _, message) ->
-            toSite.equals(sites.siteA) && message instanceof SourceMessage.Sketch;
+            toSite.equals(sites.siteA) && message instanceof SourceMessage.DivergenceRequest;
     sites.deployment.reconnectSite(sites.siteA);
     sites.waitUntilPositionInEpoch(sites.siteA, 2);
     return lostWrite;

@@ -15,6 +15,7 @@ import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,7 @@ class DifferenceTransferTest extends StorePairFixture {
 
   private static void replaceTableRows(PartitionStore store, byte rowNumber) {
     StoreBatch batch = store.beginBatch();
-    for (Table table : Table.values()) {
+    for (Table table : EnumSet.complementOf(EnumSet.of(Table.RECENT_CHANGES))) {
       batch.deleteRowsBefore(table, new byte[] {rowNumber});
       batch.putRow(table, new byte[] {rowNumber}, new byte[] {rowNumber, 7});
     }
