@@ -14,7 +14,9 @@
 An experiment separated these. With the bottom thread blocked and three job slots, the 37th flush never came, and three jobs
 were queued. With ten slots and nothing else changed, all 130 flushes completed.
 
-## Fix
+## First fix
+
+The throttle and the deletion rate remain. [Tiered compaction](tiered-compaction.md) has replaced the rest, and takes the peak below from 17.0 to 5.2 GB.
 
 | Change | Reason |
 |---|---|
@@ -45,4 +47,4 @@ at most, without an error, and its slowest `SET` took 0.80 s. At the lowest rate
 
 **The price is disk space in a bulk load of few partitions.** The stops had limited what was written during a full compaction. RocksDB deletes no file
 that is newer than a running job's first output, so all of that now stays until the job ends. A first run also had 5.8 GB of files waiting for deletion: `MAX_TRASH_RATIO = 1`
-never applied, because RocksDB compares with a total that includes those files. Only small jobs remove the rest; see [store format 3](store-format-3.md).
+never applied, because RocksDB compares with a total that includes those files. Only small jobs remove the rest.

@@ -193,18 +193,7 @@ Extrapolated, the largest job of a target partition falls from 13 GB to 220 MB, 
 [running job retains](bug-511-compaction-stops-writes.md). The price is a picker of our own, and 23,000 record files on a target node, which the systemd unit's limit allows. Leveled
 compaction with factor 4 is the fallback: no code, and 70% more bytes.
 
-`METADATA` and `RECORDS` disable automatic compaction, and have 32 levels and `SstPartitionerFixedPrefixFactory(1)`. Each level below 0 is one run, with separate files per group.
-`CompactionPicker` is a pure function of the live file metadata, so a restart needs no state. Its rules, in order:
-
-1. At 16 files in level 0 (8 for `METADATA`), merge them into the level above the newest run.
-2. If the newer runs reach 30 to 50% of the oldest (75 to 125% for `METADATA`), or deletions a quarter of the entries, merge all runs.
-3. If six or more of the newest runs are within twice the size of the first, merge those. If no level is free, merge the newest six.
-
-Rules 2 and 3 start a *sweep*: one `compactFiles` job per group, into the level just above the next older run. A family has one sweep at a time, and rule 1 runs between its jobs.
-Below 256 MiB a family keeps all runs in level 0, where files are not cut; the spike did not cover that case, `METADATA`, or concurrent jobs.
-
-`CompactionScheduler` runs the jobs on `max(2, cores / 4)` Java threads, highest pressure first. A job's exception goes to `RocksEngine.recordFailure`, and closing calls `abortAllCompactions`.
-`WriteThrottle` stays. The bottom pool, `refitLevels` and `RocksSpaceReclaimer` are deleted.
+The design had family-wide sweeps of one job per slot group. What was built lets each group decide for itself; see [tiered compaction](tiered-compaction.md).
 
 ## 6. Flushes in turn
 
@@ -265,7 +254,7 @@ Records, versions, hashes and leaves are unchanged, so sites migrate independent
 1. Open the current generation read-only, with its five families. Build the new one in the temporary directory of `RocksDirectory.createGeneration`.
 2. For each slot group, read `METADATA` and `RECORDS` together. Apply each patch and verify the hash. Write the **current record as the base**, and the row without a patch, through
    `SstFileWriter`. Rows with equal hashes are sorted in memory. That establishes the invariant of section 4, even if the replicas are at different indexes.
-3. Compare the recomputed leaves with the stored tree. Ingest the files into the last level.
+3. Compare the recomputed leaves with the stored tree. Ingest the files into the last level, or those of a small partition into level 0.
 4. Copy the other families into `STATE` with new row keys and checksums, without `CHANGE_INDEX`. Table values stay, and so do the tables that a leader still converts. Write the state and format rows, and flush.
 5. `createGeneration` renames it durably. **That commits it**, because the highest generation is current. Then delete the old generation.
 

@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.record.Key;
 import io.headwater.storage.rocks.CompactionJob.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,7 +63,7 @@ final class CompactionPicker {
   /** A requested job frees space on a full disk, which refuses writes anyway. */
   static final double REQUESTED_PRIORITY = 10;
 
-  private static final long MIN_LEVEL0_DELETION_COUNT = 100;
+  private static final long MIN_DELETIONS_PER_FILE = 100;
 
   /** Bounds the rows that are rewritten per deletion. */
   private static final int MAX_ENTRIES_PER_DELETION = 4;
@@ -123,9 +124,12 @@ final class CompactionPicker {
     long level0Bytes = TableFile.sumBytes(level0Files);
     long byteLimit = policy.level0ByteLimit();
     boolean hasGroups = !groupStacks.isEmpty();
+    // A move writes a file per slot group, which a few deletions in a shrunken family do not repay.
+    int outputFileCount = hasGroups && groupBytes < byteLimit / 16 ? Key.SLOT_GROUP_COUNT : 1;
     boolean reclaimsSpace =
         isRequested.test(Scope.LEVEL_0)
-            || (sumDeletions(level0Files) >= MIN_LEVEL0_DELETION_COUNT && isSparse(files));
+            || (sumDeletions(level0Files) >= MIN_DELETIONS_PER_FILE * outputFileCount
+                && isSparse(files));
     // Only the oldest run shows how much of level 0 is live.
     boolean isSmall = groupBytes + runSizes[runSizes.length - 1] < byteLimit / 2;
     // The ratios of the slot groups do not cover level 0, so it must be small beside them.
@@ -143,12 +147,10 @@ final class CompactionPicker {
       return;
     }
     boolean hasRunLimit = runSizes.length >= policy.level0RunLimit();
-    // A request or a backlog can exceed the limit of bytes; the later jobs then take the rest.
     int maxRunCount = countFilesUpToLimit(level0Files);
     int runCount = 0;
-    if (!needsMove && reclaimsSpace) {
-      runCount = runSizes.length;
-    } else if ((isSmall && level0Bytes >= byteLimit)
+    if ((reclaimsSpace && !needsMove)
+        || (isSmall && level0Bytes >= byteLimit)
         || (hasRunLimit && (isSmall || !hasGroups) && exceedsSpaceRatio(runSizes, Scope.LEVEL_0))) {
       runCount = runSizes.length;
     } else if (hasRunLimit && maxRunCount > 1) {

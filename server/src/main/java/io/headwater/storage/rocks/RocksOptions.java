@@ -217,7 +217,7 @@ final class RocksOptions implements AutoCloseable {
     // Only a cache miss of an existing key probes the runs of the records, so they may have more.
     return Map.of(
         Family.METADATA, createPolicy(Family.METADATA, 10, 5, 1),
-        Family.RECORDS, createPolicy(Family.RECORDS, 16, 6, 0.5));
+        Family.RECORDS, createPolicy(Family.RECORDS, 12, 6, 0.5));
   }
 
   private CompactionPolicy createPolicy(

@@ -1,6 +1,7 @@
 package io.headwater.storage.rocks;
 
 import io.headwater.storage.Family;
+import io.headwater.storage.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,20 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
 
 /**
- * Adds ascending rows to a family as one table file, which RocksDB puts into the last level if no
- * other file overlaps it. Used by one thread.
+ * Adds ascending rows to a family as one table file. A file of one slot group goes to the last
+ * level, and one of several stays in level 0, as {@link CompactionPicker} keeps a small family.
+ * Used by one thread.
  */
 final class TableFileWriter implements AutoCloseable {
   private final RocksDatabase target;
   private final Family family;
   private final Path file;
   private @Nullable SstFileWriter writer;
+  private byte @Nullable [] firstKey;
+  private byte lastGroup;
 
   /** {@code fileNumber} differs between the concurrent writers of one family. */
   TableFileWriter(RocksDatabase target, Family family, int fileNumber) {
@@ -30,6 +35,8 @@ final class TableFileWriter implements AutoCloseable {
   }
 
   void putRow(byte[] key, byte[] value) {
+    firstKey = firstKey == null ? key : firstKey;
+    lastGroup = key[0];
     try {
       openWriter().put(key, value);
     } catch (RocksDBException exception) {
@@ -39,8 +46,18 @@ final class TableFileWriter implements AutoCloseable {
 
   /** Makes the rows a durable part of the database. */
   void ingestFile() {
-    if (writer == null) {
+    if (writer == null || firstKey == null) {
       return;
+    }
+    if (firstKey[0] != lastGroup) {
+      // RocksDB ingests a file above every file that overlaps it.
+      var deletion = new Mutation.Delete(family, firstKey);
+      try (var batch = new WriteBatch(RocksBatchEncoder.encodeBatch(List.of(deletion)))) {
+        while (!target.tryWrite(batch)) {
+          target.flushMemtables();
+        }
+      }
+      target.flushMemtables();
     }
     try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
       writer.finish();

@@ -29,6 +29,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
 
 @Timeout(120)
 class CompactionBacklogTest {
@@ -36,9 +37,14 @@ class CompactionBacklogTest {
 
   @TempDir Path directory;
 
-  /** Limits all flushes and compactions, and can block the jobs that have started. */
-  private static final class BlockingAdjuster implements RocksOptions.Adjuster {
-    private final RateLimiter limiter = new RateLimiter(1L << 30);
+  /** Has one thread for jobs, and limits the rate of all flushes and compactions. */
+  private static final class SlowJobAdjuster implements RocksOptions.Adjuster {
+    private final RateLimiter limiter = new RateLimiter(1L << 30, 10_000);
+
+    @Override
+    public int getMaxJobCount(int coreCount) {
+      return 1;
+    }
 
     @Override
     public void adjustDatabase(DBOptions options) {
@@ -64,14 +70,13 @@ class CompactionBacklogTest {
   }
 
   @Test
-  void closingCancelsARunningJob() throws Exception {
-    var adjuster = new BlockingAdjuster();
-    // At the lower rate, the job would take over 10 minutes.
-    int recordCount = 16_000;
+  void aLongJobDelaysNeitherTheStateNorTheClosing() throws Exception {
+    RocksFiles.loadLibrary(directory);
+    var adjuster = new SlowJobAdjuster();
     try (var engines =
         new RocksEngineProvider(TestStores.createConfig(directory, false), adjuster)) {
       Engine engine = engines.openEngine(0);
-      for (int start = 0; start < recordCount; start += 2000) {
+      for (int start = 0; start < 16_000; start += 2000) {
         engine.writeBatch(
             IntStream.range(start, start + 2000)
                 .<Mutation>mapToObj(
@@ -83,16 +88,41 @@ class CompactionBacklogTest {
                 .toList());
         TestStores.waitForFlush(engine::flush);
       }
-      long requestCount = adjuster.limiter.getTotalRequests();
-      adjuster.limiter.setBytesPerSecond(100_000);
+      RocksDatabase database = TestStores.getDatabase(engines, 0);
+      // At this rate, the job takes over 5 minutes.
+      adjuster.limiter.setBytesPerSecond(200_000);
       engine.requestCompaction();
-      await().atMost(TIMEOUT).until(() -> adjuster.limiter.getTotalRequests() > requestCount);
+      await().atMost(TIMEOUT).until(() -> isCompactingRecords(database));
+
+      for (int index = 0; index < 8; index++) {
+        flushRows(engine, index);
+      }
+      await().atMost(TIMEOUT).until(() -> countFiles(database, Family.STATE, 0) < 4);
+      assertThat(isCompactingRecords(database)).isTrue();
     }
 
     try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
       assertThat(engines.openEngine(0).getValue(Family.RECORDS, TestStores.createKey(7).getBytes()))
           .isEqualTo(TestStores.createRecord(7, 4000));
-      assertThat(countFiles(TestStores.getDatabase(engines, 0), Family.RECORDS, 0)).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void onlyAnIngestedFileOfOneSlotGroupLeavesLevel0() throws Exception {
+    try (RocksEngineProvider engines = TestStores.openEngines(directory);
+        RocksDatabase database =
+            engines.openDatabase(directory.resolve("new"), RocksOptions.Mode.NO_COMPACTION)) {
+      for (Family family : List.of(Family.METADATA, Family.RECORDS)) {
+        try (var writer = new TableFileWriter(database, family, 0)) {
+          writer.putRow(new byte[] {0, 1}, new byte[] {7});
+          writer.putRow(new byte[] {(byte) (family == Family.METADATA ? 63 : 0), 2}, new byte[1]);
+          writer.ingestFile();
+        }
+        assertThat(database.getValue(family, new byte[] {0, 1})).containsExactly(7);
+        assertThat(TestStores.listTableFiles(database, family))
+            .extracting(TableFile::level)
+            .containsOnly(family == Family.METADATA ? 0 : CompactionPicker.LEVEL_COUNT - 1);
+      }
     }
   }
 
@@ -199,6 +229,17 @@ class CompactionBacklogTest {
                 family -> new Mutation.Put(family, new byte[] {0}, new byte[] {(byte) value}))
             .toList());
     TestStores.waitForFlush(engine::flush);
+  }
+
+  private static boolean isCompactingRecords(RocksDatabase database) {
+    return database
+        .getNativeDatabase()
+        .getColumnFamilyMetaData(database.getHandle(Family.RECORDS))
+        .levels()
+        .getFirst()
+        .files()
+        .stream()
+        .anyMatch(SstFileMetaData::beingCompacted);
   }
 
   private static int countFiles(RocksDatabase database, Family family, int level)

@@ -127,7 +127,7 @@ class Format2MigrationTest {
   }
 
   @Test
-  void everyCurrentRecordBecomesItsBaseInTheLastLevel() throws Exception {
+  void everyCurrentRecordBecomesItsBaseInOneFile() throws Exception {
     writeDatabase(0, "1");
     openStore(directory, new RecordingHost(true)).close();
     try (RocksEngineProvider engines = TestStores.openEngines(directory)) {
@@ -139,15 +139,10 @@ class Format2MigrationTest {
       }
       RocksDatabase database = TestStores.getDatabase(engines, 0);
       ColumnFamilyHandle records = database.getHandle(Family.RECORDS);
-      assertThat(
-              database
-                  .getNativeDatabase()
-                  .getColumnFamilyMetaData(records)
-                  .levels()
-                  .getLast()
-                  .files())
-          .hasSize(1);
+      assertThat(TestStores.listTableFiles(database, Family.RECORDS))
+          .allMatch(file -> file.level() == 0);
       assertThat(database.getNativeDatabase().getPropertiesOfAllTables(records).values())
+          .filteredOn(table -> table.getNumEntries() > table.getNumDeletions())
           .singleElement()
           .satisfies(table -> assertThat(table.getCompressionName()).containsAnyOf("ZSTD", ";07;"));
     }

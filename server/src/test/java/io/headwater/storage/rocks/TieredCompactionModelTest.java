@@ -7,6 +7,7 @@ import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Export;
 import io.headwater.storage.Family;
+import io.headwater.storage.Importer;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.Mutation;
 import java.nio.ByteBuffer;
@@ -85,6 +86,7 @@ class TieredCompactionModelTest {
         case 0 -> reopenEngines(storeDirectory);
         case 1 -> crashEngines(directory.resolve("store" + flush));
         case 2 -> transferFiles();
+        case 10 -> restoreFiles(flush);
         case 3 -> engine.requestCompaction();
         case 4, 5, 6 ->
             snapshots.add(new OpenSnapshot(engine.openSnapshot(), new TreeMap<>(expectedRows)));
@@ -130,7 +132,7 @@ class TieredCompactionModelTest {
     engine.writeBatch(mutations);
   }
 
-  /** As a migration does. */
+  /** The file spans all slot groups. */
   private void ingestOneFilePerFamily() throws RocksDBException {
     engine.writeBatch(List.of(new Mutation.Put(Family.STATE, new byte[] {100}, new byte[1])));
     for (Family family : FAMILIES) {
@@ -162,11 +164,24 @@ class TieredCompactionModelTest {
 
   /** Replaces the engine's contents with its own files, as they are in the middle of its jobs. */
   private void transferFiles() {
-    Export export = engine.openExport((_, exporter) -> new Export(new byte[0], null, 0, exporter));
-    List<byte[]> chunks = TestStores.readChunks(export, new byte[0]);
+    List<byte[]> chunks = exportFiles();
     var _ = engine.beginImport();
     chunks.forEach(chunk -> engine.importChunk(chunk).join());
     engine.finishImport();
+  }
+
+  /** Does the same through a backup's path. */
+  private void restoreFiles(long copyId) {
+    Importer importer =
+        engine.getRestoreArea().openImporter(copyId, copy -> verifyRows(copy, expectedRows));
+    exportFiles().forEach(importer::writeChunk);
+    importer.finishImport();
+    engine.installRestoredCopy(copyId, _ -> List.of());
+  }
+
+  private List<byte[]> exportFiles() {
+    Export export = engine.openExport((_, exporter) -> new Export(new byte[0], null, 0, exporter));
+    return TestStores.readChunks(export, new byte[0]);
   }
 
   private void reopenEngines(Path nextDirectory) {
