@@ -42,15 +42,20 @@ public record PartitionScan(
    * The result.
    *
    * @param nextCursor 0 at the end of the partition
+   * @param omittedKeyCount the number of quarantined keys that the page has passed
    * @param position includes the deletes of the page; null if it made no write
    * @param deferred whether the page must be repeated, because of {@link Failure#AWAITING_SINKS}
    */
   public record Page(
-      List<byte[]> keys, long nextCursor, @Nullable Version position, boolean deferred) {
-    static final Page DEFERRED = new Page(List.of(), 0, null, true);
+      List<byte[]> keys,
+      long nextCursor,
+      long omittedKeyCount,
+      @Nullable Version position,
+      boolean deferred) {
+    static final Page DEFERRED = new Page(List.of(), 0, 0, null, true);
 
     public Page(List<byte[]> keys, long nextCursor) {
-      this(keys, nextCursor, null, false);
+      this(keys, nextCursor, 0, null, false);
     }
   }
 
@@ -121,7 +126,7 @@ public record PartitionScan(
               List<Key> keys = page.keys.stream().map(Key::new).toList();
               return writer
                   .apply(keys, keyspace -> keys.forEach(keyspace::deleteRecord))
-                  .thenApply(position -> new Page(List.of(), page.nextCursor, position, false));
+                  .thenApply(position -> new Page(List.of(), page.nextCursor, 0, position, false));
             })
         .exceptionallyCompose(
             failure ->
@@ -141,7 +146,7 @@ public record PartitionScan(
       visited.clear();
       int stepCount = Math.min(remainingCount, STEP_KEY_COUNT);
       nextCursor = keyspace.scanKeys(nextCursor, stepCount, visited::add);
-      // A short step has spent the time of a page on deleted keys.
+      // A short step has spent the time of a page on deleted or quarantined keys.
       remainingCount = visited.size() < stepCount ? 0 : remainingCount - visited.size();
       for (Key key : visited) {
         if ((glob == null || glob.matchesText(key.getBytes())) && matchesType(keyspace, key)) {
@@ -150,7 +155,7 @@ public record PartitionScan(
         }
       }
     } while (nextCursor != 0 && remainingCount > 0 && pageBytes < MAX_PAGE_BYTES);
-    return new Page(keys, nextCursor);
+    return new Page(keys, nextCursor, keyspace.getOmittedKeyCount(), null, false);
   }
 
   private boolean matchesType(Keyspace keyspace, Key key) {

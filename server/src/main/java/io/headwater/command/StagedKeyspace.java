@@ -118,6 +118,11 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
+  public long getOmittedKeyCount() {
+    return parent.getOmittedKeyCount();
+  }
+
+  @Override
   public long getKeyCount() {
     return parent.getKeyCount();
   }

@@ -37,6 +37,7 @@ final class MemoryService implements KeyValueService {
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
   volatile boolean holding;
   volatile boolean loading;
+  volatile boolean quarantinesScannedKeys;
   volatile Version position = new Version(1, 1);
 
   private final Map<Integer, MemoryKeyspace> keyspaces = new HashMap<>();
@@ -48,6 +49,7 @@ final class MemoryService implements KeyValueService {
     Set<Key> declaredKeys = Set.of();
     boolean writable;
     boolean containsScript;
+    long omittedKeyCount;
 
     @Override
     public byte[] getRecord(Key key) {
@@ -89,13 +91,19 @@ final class MemoryService implements KeyValueService {
     @Override
     public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
       assertThat(writable).isFalse();
+      omittedKeyCount = 0;
       // The cursor is a position among all keys ever written, so deletes do not move it.
       versions.keySet().stream()
           .skip(cursor)
           .limit(minimumCount)
           .filter(records::containsKey)
-          .forEach(visitor);
+          .forEach(quarantinesScannedKeys ? _ -> omittedKeyCount++ : visitor);
       return cursor + minimumCount < versions.size() ? cursor + minimumCount : 0;
+    }
+
+    @Override
+    public long getOmittedKeyCount() {
+      return omittedKeyCount;
     }
 
     @Override

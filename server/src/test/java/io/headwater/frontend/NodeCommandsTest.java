@@ -46,6 +46,17 @@ class NodeCommandsTest {
   }
 
   @Test
+  void randomKeyPassesABoundedNumberOfQuarantinedKeys() throws IOException {
+    server.service.quarantinesScannedKeys = true;
+    writeKeys("{a}", 100);
+    assertThat(client.callCommands("RANDOMKEY")).containsExactly("$-1");
+
+    writeKeys("{a}", 70_000);
+
+    assertThat(client.callCommands("RANDOMKEY").getFirst()).startsWith("-DIVERGED");
+  }
+
+  @Test
   void reportsExpiringKeysInTheFieldsOfValkey() throws IOException {
     client.callCommands("SET a 1 PX 10000", "SET b 1 PX 30000", "SET c 1");
 

@@ -20,6 +20,7 @@ import io.headwater.frontend.topology.ClusterLayout;
 import io.headwater.frontend.topology.ClusterLayout.SlotRange;
 import io.headwater.frontend.topology.Routing;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
@@ -44,6 +45,9 @@ public final class NodeScan {
 
   private static final int RANDOM_SAMPLE_COUNT = 32;
 
+  /** {@code RANDOMKEY} is refused once it has found this many keys, all of them quarantined. */
+  private static final int MAX_OMITTED_KEY_COUNT = 1 << 16;
+
   /** The keys of {@code KEYS} are on the heap twice while its reply is written. */
   private static final int MAX_LISTED_BYTES = ReplyWriter.MAX_REPLY_BYTES / 2;
 
@@ -60,6 +64,7 @@ public final class NodeScan {
   private final List<byte[]> keys = new ArrayList<>();
   private long listedBytes;
   private long keyCount;
+  private long omittedKeyCount;
   private int uncountedPartitionCount;
 
   /** Reads a {@code result} from a partition instead of writing a reply. */
@@ -197,27 +202,34 @@ public final class NodeScan {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     int partition = partitions.stream().toArray()[random.nextInt(partitions.cardinality())];
     partitions.clear(partition);
-    findKey(
-        partition,
-        Integer.toUnsignedLong(random.nextInt()),
-        RANDOM_SAMPLE_COUNT,
-        () -> findKey(partition, 0, RANDOM_SAMPLE_COUNT, () -> chooseRandomKey(partitions)));
+    long start = Integer.toUnsignedLong(random.nextInt());
+    Runnable wrapAround =
+        () -> findKey(partition, 0, start, RANDOM_SAMPLE_COUNT, () -> chooseRandomKey(partitions));
+    findKey(partition, start, Long.MAX_VALUE, RANDOM_SAMPLE_COUNT, wrapAround);
   }
 
-  /** Replies with one of the first keys from {@code cursor} on, or runs {@code fallback}. */
-  private void findKey(int partition, long cursor, int pageSize, Runnable fallback) {
+  /**
+   * Replies with one of the first keys from {@code cursor} on, or runs {@code fallback} if there is
+   * none before {@code endCursor}.
+   */
+  private void findKey(
+      int partition, long cursor, long endCursor, int pageSize, Runnable fallback) {
     readPage(
         partition,
         new PartitionScan(cursor, pageSize, null, null),
         page -> {
+          omittedKeyCount += page.omittedKeyCount();
           if (!page.keys().isEmpty()) {
             byte[] key = page.keys().get(ThreadLocalRandom.current().nextInt(page.keys().size()));
             finishRequest(() -> request.getReply().writeBulk(key));
-          } else if (page.nextCursor() != 0) {
+          } else if (omittedKeyCount >= MAX_OMITTED_KEY_COUNT) {
+            finishWithError(QuarantinedKeyException.ERROR);
+          } else if (page.nextCursor() != 0 && page.nextCursor() < endCursor) {
             // The page held only tombstones, and after a mass delete many more follow.
             findKey(
                 partition,
                 page.nextCursor(),
+                endCursor,
                 Math.min(8 * pageSize, PartitionScan.MAX_COUNT),
                 fallback);
           } else {

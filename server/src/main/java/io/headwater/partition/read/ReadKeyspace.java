@@ -6,10 +6,10 @@ import io.headwater.partition.changelog.RemovedKeys;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
 import io.headwater.partition.repair.Quarantine;
+import io.headwater.record.HashRange;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.PartitionStore;
@@ -26,7 +26,7 @@ final class ReadKeyspace implements Keyspace {
   private static final int CURSOR_BITS = 32;
 
   /** Bounds the time of one scan call, like a page of as many keys. */
-  private static final int MAX_SKIPPED_TOMBSTONES = 4096;
+  private static final int MAX_SKIPPED_KEYS = 4096;
 
   private final PartitionView view;
   private final RemovedKeys removedKeys;
@@ -42,6 +42,7 @@ final class ReadKeyspace implements Keyspace {
   private boolean expiredKeyRead;
   private boolean metadataUncached;
   private boolean scanned;
+  private long omittedKeyCount;
 
   /**
    * If {@code cachedRecord} is not null, it is {@link PartitionStore#findCachedRecord} of the only
@@ -183,37 +184,39 @@ final class ReadKeyspace implements Keyspace {
     var scan =
         new BiPredicate<Key, KeyMetadata>() {
           private int visitedCount;
-          private int tombstoneCount;
+          private int skippedCount;
           private long lastPrefix = -1;
           private long nextCursor;
 
           @Override
           public boolean test(Key key, KeyMetadata metadata) {
             long prefix = key.getHash() >>> (Long.SIZE - CURSOR_BITS);
-            if (prefix < cursor) {
-              return true;
-            }
-            if ((visitedCount >= Math.max(1, minimumCount)
-                    || tombstoneCount >= MAX_SKIPPED_TOMBSTONES)
+            if ((visitedCount >= Math.max(1, minimumCount) || skippedCount >= MAX_SKIPPED_KEYS)
                 && prefix != lastPrefix) {
               nextCursor = prefix;
               return false;
             }
             lastPrefix = prefix;
             if (metadata.isTombstone()) {
-              tombstoneCount++;
+              skippedCount++;
+            } else if (isQuarantined(key)) {
+              skippedCount++;
+              omittedKeyCount++;
             } else {
               visitedCount++;
-              if (!isQuarantined(key)) {
-                visitor.accept(key);
-              }
+              visitor.accept(key);
             }
             return true;
           }
         };
     view.scanMetadata(
-        new LeafRange(Key.getLeaf(cursor << (Long.SIZE - CURSOR_BITS)), Key.LEAF_COUNT), scan);
+        new HashRange(cursor << (Long.SIZE - CURSOR_BITS), HashRange.ALL.last()), scan);
     return scan.nextCursor;
+  }
+
+  @Override
+  public long getOmittedKeyCount() {
+    return omittedKeyCount;
   }
 
   @Override

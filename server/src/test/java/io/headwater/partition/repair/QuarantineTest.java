@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.command.Arguments;
 import io.headwater.command.CommandTable;
 import io.headwater.command.Invocation;
+import io.headwater.command.PartitionScan;
 import io.headwater.command.ReplyWriter;
 import io.headwater.partition.PartitionHarness;
 import io.headwater.partition.PartitionHarness.Node;
@@ -19,6 +20,7 @@ import io.headwater.record.SlotGroups;
 import io.headwater.record.Slots;
 import io.headwater.storage.Table;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -183,6 +185,24 @@ class QuarantineTest {
       assertThat(partition.readListing(node).values()).containsOnly(ABSENT, "8");
       assertThat(node.replica.getAppliedState().getQuarantinedKeyCount()).isEqualTo(2001);
     }
+  }
+
+  @Test
+  void scanPassesThousandsOfKeysPerPage() {
+    List<Key> keys = IntStream.range(0, 5000).mapToObj(index -> createKey("{b}" + index)).toList();
+    keys.forEach(key -> partition.verdicts.put(key, Verdict.QUARANTINE));
+    partition.repairKeys(keys, "5");
+    partition.publishGroup(keys.getFirst());
+    long cursor = Collections.min(keys).getHash() >>> Integer.SIZE;
+
+    String omittedKeyCount =
+        partition.runRead(
+            harness.waitForLeader(),
+            List.of(),
+            keyspace ->
+                new PartitionScan(cursor, 32, null, null).readPage(keyspace).omittedKeyCount());
+
+    assertThat(omittedKeyCount).isEqualTo("4096");
   }
 
   private String checkSlotAccess(Key key) {
