@@ -26,11 +26,14 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import io.headwater.storage.recent.EntryContext;
 import io.headwater.wal.GroupLog;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -106,7 +109,7 @@ public final class Replica implements ReadPipeline.Host {
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
-    this.prefetcher = new Prefetcher(store, scheduler, context.readExecutor());
+    this.prefetcher = new Prefetcher(store, scheduler);
     this.restartGate = new RestartReadGate(barrierStatus, scheduler, context.clock());
     this.reads = new ReadPipeline(this, restartGate);
     this.header = StoreHeader.loadHeader(store);
@@ -377,12 +380,16 @@ public final class Replica implements ReadPipeline.Host {
       if (current != null) {
         proposals.add(current.leader.getEntryBuilder().takeProposal());
         entry = proposals.getLast().entry();
-        retainedSnapshot.prepareCommit(header.state(), entry.state());
-        batchBytes += addMutations(proposals.getLast().mutations(), batch);
+        beginEntry(batch, next.state(), entry.state());
+        for (KeyMutation mutation : proposals.getLast().mutations()) {
+          batchBytes += addWrite(mutation.write(), batch);
+        }
       } else {
         entry = PartitionEntry.decodeEntry(raftEntry.payload());
-        retainedSnapshot.prepareCommit(header.state(), entry.state());
-        batchBytes += addMutations(resolver.resolveChanges(entry), batch);
+        beginEntry(batch, next.state(), entry.state());
+        for (KeyWrite write : resolver.resolveChanges(entry)) {
+          batchBytes += addWrite(write, batch);
+        }
       }
       batchBytes += raftEntry.payload().length;
       restoredCopyId = entry.restoredCopyId();
@@ -412,20 +419,31 @@ public final class Replica implements ReadPipeline.Host {
     }
   }
 
-  /** Returns the size of the records that {@code mutations} have written or read. */
-  private long addMutations(List<KeyMutation> mutations, StoreBatch batch) {
-    long recordBytes = 0;
-    for (KeyMutation mutation : mutations) {
-      batch.changeKey(mutation.key(), mutation.previous(), mutation.next(), mutation.delta());
-      retainedSnapshot.recordOverwrite(mutation.previous());
-      if (mutation.next() == null && mutation.previous() != null) {
-        removedKeys.recordRemoval(mutation.key(), mutation.previous());
-      }
-      int nextBytes = mutation.next() == null ? 0 : mutation.next().metadata().recordBytes();
-      KeyMetadata base = mutation.delta() == null ? null : mutation.previous();
-      recordBytes += Math.max(nextBytes, base == null ? 0 : base.recordBytes());
+  private void beginEntry(StoreBatch batch, PartitionState before, PartitionState after) {
+    retainedSnapshot.prepareCommit(header.state(), after);
+    // A former source keeps the writes that no sink has confirmed, which it may have to list.
+    Version neededPosition =
+        after.role() == PartitionRole.SINK ? after.position() : after.confirmedPosition();
+    batch.beginEntry(
+        new EntryContext(
+            before.position(),
+            after.position(),
+            neededPosition,
+            context.clock().getWallTimeMillis()));
+  }
+
+  /** Returns the size of the largest record that {@code write} may have needed. */
+  private long addWrite(KeyWrite write, StoreBatch batch) {
+    KeyMetadata previous = write.previous();
+    KeyMetadata next = write.next();
+    batch.changeKey(write);
+    retainedSnapshot.recordOverwrite(previous);
+    if (next == null && previous != null) {
+      removedKeys.recordRemoval(write.key(), previous);
     }
-    return recordBytes;
+    return next == null || next.isTombstone()
+        ? 0
+        : Math.max(next.recordBytes(), previous == null ? 0 : previous.recordBytes());
   }
 
   private final class Machine implements StateMachine {
@@ -446,11 +464,6 @@ public final class Replica implements ReadPipeline.Host {
         handleDamage(damage);
       }
       return valid ? remaining.nextIndex() : entries.size();
-    }
-
-    @Override
-    public void prepareEntries(List<byte[]> payloads) {
-      prefetcher.prefetchBases(payloads);
     }
 
     @Override

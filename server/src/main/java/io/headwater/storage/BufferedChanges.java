@@ -1,6 +1,7 @@
 package io.headwater.storage;
 
 import io.headwater.record.Key;
+import io.headwater.storage.recent.ChangedKeyLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * keyLog} from {@code endAddress}.
  */
 record BufferedChanges(
-    KeyChangeLog keyLog, long endAddress, RowChanges indexRows, RowChanges queueRows) {
+    KeyChangeLog keyLog, long endAddress, RowChanges stateRows, ChangedKeyLog changedKeys) {
   /** Includes the ignored entries of {@code keyLog}. Only for the appending thread. */
   long getHeapBytes() {
-    return keyLog.getHeapBytes() + indexRows.getHeapBytes() + queueRows.getHeapBytes();
+    return keyLog.getHeapBytes() + stateRows.getHeapBytes() + changedKeys.getHeapBytes();
   }
 
   @Nullable KeyChange findChange(Key key) {

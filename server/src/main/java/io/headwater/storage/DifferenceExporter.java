@@ -5,16 +5,16 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.storage.DifferenceFormat.ChunkType;
-import io.headwater.storage.RowKeys.Section;
+import io.headwater.storage.recent.RecentChanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,6 @@ final class DifferenceExporter implements DatabaseExporter {
 
   private final Function<EngineView, CopyState> stateReader;
   private final DatabaseExporter files;
-  private final RowKeys rowKeys;
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private List<Version> leafVersions = List.of();
 
@@ -60,11 +59,9 @@ final class DifferenceExporter implements DatabaseExporter {
   private boolean finished;
   private long chunkCount;
 
-  DifferenceExporter(
-      DatabaseExporter files, RowKeys rowKeys, Function<EngineView, CopyState> stateReader) {
+  DifferenceExporter(DatabaseExporter files, Function<EngineView, CopyState> stateReader) {
     this.stateReader = stateReader;
     this.files = files;
-    this.rowKeys = rowKeys;
   }
 
   @Override
@@ -124,7 +121,7 @@ final class DifferenceExporter implements DatabaseExporter {
       int leaf = step * SAMPLE_LEAF_STRIDE % Key.LEAF_COUNT;
       try (EngineView.Cursor cursor =
           view.openCursor(
-              Family.METADATA, rowKeys.getLeafStart(leaf), rowKeys.getLeafStart(leaf + 1))) {
+              Family.METADATA, RowKeys.getLeafStart(leaf), RowKeys.getLeafStart(leaf + 1))) {
         for (; keyCount < SAMPLE_KEY_COUNT && cursor.advanceRow(); keyCount++) {
           KeyMetadata metadata = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
           int byteCount = metadata.recordBytes() + StateCursor.METADATA_BYTES;
@@ -156,7 +153,7 @@ final class DifferenceExporter implements DatabaseExporter {
     List<ChangedKey> changedKeys = new ArrayList<>();
     Key lastKey = null;
     try (EngineView.Cursor cursor =
-        openCursor(view, Family.METADATA, rowKeys.getPartitionStart(), rowKeys.getPartitionEnd())) {
+        openCursor(view, Family.METADATA, RowKeys.getPartitionStart(), RowKeys.getPartitionEnd())) {
       for (long byteCount = 0;
           byteCount < CHUNK_BYTES && fingerprints.size() + changedKeys.size() < CHUNK_KEY_COUNT; ) {
         if (!cursor.advanceRow()) {
@@ -166,7 +163,7 @@ final class DifferenceExporter implements DatabaseExporter {
         lastKey = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
         MetadataRow row = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!isChanged(lastKey.getLeaf(), row.metadata())) {
-          fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row.metadata()));
+          fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row));
         } else if (row.metadata().recordBytes() > MAX_VALUE_BYTES) {
           return null;
         } else {
@@ -176,38 +173,45 @@ final class DifferenceExporter implements DatabaseExporter {
       }
     }
     keysSent = lastKey == null;
-    nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+    nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.KEYS);
-    chunk.writeNullableBytes(lastKey == null ? null : lastKey.getBytes());
+    chunk.writeNullable(lastKey, Key::writeTo);
     chunk.writeList(fingerprints, (fingerprint, output) -> output.writeLong(fingerprint));
     writeStates(view, changedKeys, chunk);
     return chunk;
   }
 
+  /** Sends the base and the patch of each key, because the receiver must have the same base. */
   private void writeStates(EngineView view, List<ChangedKey> changedKeys, ByteWriter chunk) {
-    var states = new KeyState[changedKeys.size()];
+    byte[] @Nullable [] bases = new byte[changedKeys.size()][];
     view.runReads(
-        states.length,
+        bases.length,
         index -> {
           ChangedKey changed = changedKeys.get(index);
-          states[index] =
-              changed.row.assembleState(
-                  changed.key,
-                  MetadataRow.hasRecordRow(changed.row.metadata())
-                      ? view.getValue(Family.RECORDS, rowKeys.encodeKey(changed.key))
-                      : null);
+          if (MetadataRow.hasRecordRow(changed.row.metadata())) {
+            bases[index] = view.getValue(Family.RECORDS, RowKeys.encodeKey(changed.key));
+          }
+          // Fails for a damaged record, which must not spread.
+          var _ = changed.row.assembleState(changed.key, bases[index]);
         });
-    for (int index = 0; index < states.length; index++) {
-      states[index]
-          .metadata()
-          .writeTo(chunk.writeSizedBytes(changedKeys.get(index).key.getBytes()));
-      chunk.writeNullableBytes(states[index].record());
+    for (int index = 0; index < bases.length; index++) {
+      ChangedKey changed = changedKeys.get(index);
+      changed
+          .key
+          .writeTo(chunk)
+          .writeSizedBytes(changed.row.encodeRow(RowKeys.encodeKey(changed.key)));
+      chunk.writeNullableBytes(bases[index]);
     }
   }
 
   private @Nullable ByteWriter encodeRows(EngineView view) {
     Table table = remainingTables.element();
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.ROWS).writeEnum(table);
+    // The whole index can take eight times the bytes of the keys' fingerprints.
+    BiPredicate<byte[], byte[]> filter =
+        table == Table.RECENT_CHANGES
+            ? new RecentChanges(new RecentChangeRows(view)).createNeededRowFilter()
+            : (_, _) -> true;
     try (EngineView.Cursor cursor = openTableCursor(view, table)) {
       while (chunk.getLength() < CHUNK_BYTES) {
         Row row = RowCursor.readRow(cursor);
@@ -220,9 +224,11 @@ final class DifferenceExporter implements DatabaseExporter {
           return null;
         }
         ByteReader content = RowChecksums.verifyChecksum(row.key(), row.value());
-        chunk.writeSizedBytes(
-            Arrays.copyOfRange(row.key(), RowKeys.SUFFIX_OFFSET, row.key().length));
-        chunk.writeSizedBytes(content.readBytes(content.getRemaining()));
+        byte[] key = Arrays.copyOfRange(row.key(), Section.SUFFIX_OFFSET, row.key().length);
+        byte[] value = content.readBytes(content.getRemaining());
+        if (filter.test(key, value)) {
+          chunk.writeSizedBytes(key).writeSizedBytes(value);
+        }
         nextRowKey = RowKeys.getSuccessor(row.key());
       }
     }
@@ -232,11 +238,10 @@ final class DifferenceExporter implements DatabaseExporter {
   private EngineView.Cursor openTableCursor(EngineView view, Table table) {
     if (table == Table.QUEUE) {
       QueueRange range = stateReader.apply(view).queueRange;
-      return openCursor(view, Family.QUEUE, range.start(), range.end());
+      return openCursor(view, Family.STATE, range.start(), range.end());
     }
-    Section section = Section.getSection(table);
-    return openCursor(
-        view, Family.INDEXES, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+    Section section = table.getSection();
+    return openCursor(view, Family.STATE, section.getStartKey(), section.getEndKey());
   }
 
   private EngineView.Cursor openCursor(

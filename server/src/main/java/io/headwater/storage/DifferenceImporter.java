@@ -24,13 +24,23 @@ import org.slf4j.LoggerFactory;
  * Confined to the partition's thread.
  */
 final class DifferenceImporter {
+  /** The rows of a key at the sender; {@code recordRow} is its value in the RECORDS family. */
+  private record ReceivedKey(MetadataRow row, byte @Nullable [] recordRow) {
+    KeyWrite createWrite(Key key, @Nullable KeyMetadata previous) {
+      if (row.metadata().isTombstone()) {
+        return KeyWrite.createWhole(key, previous, new KeyState(row.metadata(), null));
+      }
+      byte[] base = recordRow != null ? recordRow : row.payload();
+      return new KeyWrite(key, previous, row.metadata(), base, row.getBasePatch(), null, null);
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DifferenceImporter.class);
 
   /** The size of a chunk does not bound the number of keys that it removes. */
   private static final int MAX_BATCH_REMOVAL_COUNT = 4096;
 
   private final EnginePartitionStore store;
-  private final RowKeys rowKeys;
 
   /** Unlike the hash tree's versions, these rise only once a whole leaf has been updated. */
   private final List<Version> leafVersions = new ArrayList<>();
@@ -46,8 +56,7 @@ final class DifferenceImporter {
 
   DifferenceImporter(EnginePartitionStore store) {
     this.store = store;
-    this.rowKeys = store.rowKeys;
-    this.nextRowKey = rowKeys.getPartitionStart();
+    this.nextRowKey = RowKeys.getPartitionStart();
     for (int leaf = 0; leaf < Key.LEAF_COUNT; leaf++) {
       leafVersions.add(getMaxVersion(leaf));
     }
@@ -60,7 +69,7 @@ final class DifferenceImporter {
 
   /** Returns the token for {@link Exporter#resumeFrom}. */
   byte[] beginAttempt() {
-    nextRowKey = rowKeys.getPartitionStart();
+    nextRowKey = RowKeys.getPartitionStart();
     nextLeaf = 0;
     chunkCount = 0;
     header = null;
@@ -90,27 +99,26 @@ final class DifferenceImporter {
     store.beginBatch().commit(header);
     LOGGER.info(
         "partition={} was updated in place: {} keys received, {} removed, {} bytes transferred",
-        rowKeys.getPartition(),
+        store.partition,
         receivedKeyCount,
         removedKeyCount,
         receivedBytes);
   }
 
   private void applyKeys(ByteReader content) {
-    Key lastKey = content.readNullable(reader -> new Key(reader.readSizedBytes()));
+    Key lastKey = content.readNullable(Key::readFrom);
     LongSet fingerprints = new LongOpenHashSet(content.readList(ByteReader::readLong));
-    Map<Key, KeyState> states = new LinkedHashMap<>();
+    Map<Key, ReceivedKey> states = new LinkedHashMap<>();
     while (content.getRemaining() > 0) {
-      states.put(
-          new Key(content.readSizedBytes()),
-          new KeyState(
-              KeyMetadata.readFrom(content), content.readNullable(ByteReader::readSizedBytes)));
+      Key key = Key.readFrom(content);
+      MetadataRow row = MetadataRow.decodeRow(RowKeys.encodeKey(key), content.readSizedBytes());
+      states.put(key, new ReceivedKey(row, content.readNullable(ByteReader::readSizedBytes)));
     }
     receivedKeyCount += states.size();
     byte[] endRowKey =
         lastKey == null
-            ? rowKeys.getPartitionEnd()
-            : RowKeys.getSuccessor(rowKeys.encodeKey(lastKey));
+            ? RowKeys.getPartitionEnd()
+            : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
     replaceKeys(endRowKey, fingerprints, states);
     nextRowKey = endRowKey;
     for (; nextLeaf < (lastKey == null ? Key.LEAF_COUNT : lastKey.getLeaf()); nextLeaf++) {
@@ -124,16 +132,19 @@ final class DifferenceImporter {
   }
 
   /** Empties {@code fingerprints} and changes {@code states}. */
-  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, KeyState> states) {
+  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, ReceivedKey> states) {
     StoreBatch batch = store.beginBatch();
     try (EnginePartitionSnapshot snapshot = store.openSnapshot();
         EngineView.Cursor cursor = snapshot.openRowCursor(Family.METADATA, nextRowKey, endRowKey)) {
       while (cursor.advanceRow()) {
-        KeyMetadata previous = MetadataRow.decodeMetadata(cursor.getKey(), cursor.getValue());
+        MetadataRow previous = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!fingerprints.remove(DifferenceFormat.computeFingerprint(cursor.getKey(), previous))) {
           Key key = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
-          KeyState next = states.remove(key);
-          batch.changeKey(key, previous, next, null);
+          ReceivedKey next = states.remove(key);
+          batch.changeKey(
+              next == null
+                  ? KeyWrite.createWhole(key, previous.metadata(), null)
+                  : next.createWrite(key, previous.metadata()));
           if (next == null && ++removedKeyCount % MAX_BATCH_REMOVAL_COUNT == 0) {
             batch.commit(null);
             batch = store.beginBatch();
@@ -146,8 +157,8 @@ final class DifferenceImporter {
           "it lacks %d keys below the versions of their leaves, so it needs all files"
               .formatted(fingerprints.size()));
     }
-    for (Map.Entry<Key, KeyState> added : states.entrySet()) {
-      batch.changeKey(added.getKey(), null, added.getValue(), null);
+    for (Map.Entry<Key, ReceivedKey> added : states.entrySet()) {
+      batch.changeKey(added.getValue().createWrite(added.getKey(), null));
     }
     batch.commit(null);
   }

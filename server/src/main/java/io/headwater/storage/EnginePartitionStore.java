@@ -4,18 +4,22 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.hashtree.HashTree;
 import io.headwater.hashtree.TreeSummary;
+import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
-import io.headwater.storage.RowKeys.Section;
 import io.headwater.storage.cache.RecordCache;
+import io.headwater.storage.recent.EntryContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +37,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private static final int MAX_REWRITTEN_BYTES_PER_DELETED_BYTE = 100;
 
+  final int partition;
   private final Engine engine;
-  private final byte[] stateKey;
+  private final byte[] stateKey = Section.STATE.getStartKey();
   private final HashTree tree = new HashTree();
   private final HashTreeLog treeLog;
   private final WriteBuffer buffer;
@@ -52,20 +57,24 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private final AtomicLong deletedBytes = new AtomicLong();
 
   private boolean spaceReclaimed;
+  private volatile @Nullable String checkpointDamage;
   private volatile long keyCount;
   private volatile long tombstoneBytes;
 
+  /** The share of each slot group in {@link #tombstoneBytes}. Guarded by this object's lock. */
+  private final long[] groupTombstoneBytes = new long[Key.SLOT_GROUP_COUNT];
+
   EnginePartitionStore(
-      Engine engine, RowKeys rowKeys, RecordCache cache, CheckpointScheduler scheduler) {
-    WriteBuffer buffer = new WriteBuffer(engine, rowKeys);
-    super(buffer, rowKeys);
+      Engine engine, int partition, RecordCache cache, CheckpointScheduler scheduler) {
+    WriteBuffer buffer = new WriteBuffer(engine);
+    super(buffer);
     this.buffer = buffer;
     this.engine = engine;
+    this.partition = partition;
     this.scheduler = scheduler;
-    stateKey = rowKeys.getSectionStart(Section.STATE);
-    treeLog = new HashTreeLog(tree, rowKeys);
-    keyRows = new KeyRows(buffer, rowKeys, cache);
-    indexes = new KeyIndexes(buffer, rowKeys);
+    treeLog = new HashTreeLog(tree);
+    keyRows = new KeyRows(buffer, cache);
+    indexes = new KeyIndexes(buffer);
     checkpointer =
         new Checkpointer(
             engine,
@@ -73,7 +82,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             scheduler,
             this,
             this::encodeState,
-            () -> new CheckpointWriter(engine, rowKeys, keyRows));
+            () ->
+                new CheckpointWriter(
+                    engine, damage -> checkpointDamage = damage, summarizeContents()));
     scheduler.addPartition(checkpointer);
   }
 
@@ -88,7 +99,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     } catch (DamagedDataException exception) {
       LOGGER.error(
           "partition={} has a damaged state and will be refilled from other nodes: {}",
-          rowKeys.getPartition(),
+          partition,
           exception.getMessage());
       var _ = beginImport();
       return;
@@ -154,6 +165,16 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public @Nullable KeyState findCachedState(Key key) {
+    return keyRows.findCachedState(key);
+  }
+
+  @Override
+  public BasePatch getBasePatch(Key key) {
+    return keyRows.getBasePatch(key);
+  }
+
+  @Override
   public @Nullable KeyMetadata findCachedMetadata(Key key) {
     return keyRows.findCachedMetadata(key);
   }
@@ -161,6 +182,13 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return keyRows.getMetadata(key);
+  }
+
+  @Override
+  public boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor) {
+    try (EnginePartitionSnapshot snapshot = openSnapshot()) {
+      return snapshot.scanChangedKeys(slotGroup, start, end, visitor);
+    }
   }
 
   @Override
@@ -180,7 +208,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public @Nullable String getDamage() {
-    return engine.getDamage();
+    String damage = engine.getDamage();
+    return damage != null ? damage : checkpointDamage;
   }
 
   @Override
@@ -195,7 +224,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public EnginePartitionSnapshot openSnapshot() {
-    return new EnginePartitionSnapshot(buffer.openSnapshot(), rowKeys, keyRows, scheduler);
+    return new EnginePartitionSnapshot(buffer.openSnapshot(), keyRows, scheduler);
   }
 
   @Override
@@ -312,16 +341,22 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     return indexes.getHead(section).findFirstRow(endKey, searchEndKey);
   }
 
+  private synchronized TreeSummary summarizeContents() {
+    return tree.summarizeLeaves(LeafRange.ALL);
+  }
+
   /** Resets the state in memory, and runs {@code replacement}, which replaces the engine's rows. */
   private void replaceContents(Runnable replacement) {
     differenceImporter = null;
     checkpointer.replaceContents(
         () -> {
-          buffer.publishBatch(null, QueueRange.createEmptyRange(rowKeys));
+          buffer.publishBatch(null, QueueRange.EMPTY);
           treeLog.clear();
           indexes.resetHeads();
+          checkpointDamage = null;
           keyCount = 0;
           tombstoneBytes = 0;
+          Arrays.fill(groupTombstoneBytes, 0);
           replacement.run();
           keyRows.abandonCachedEntries();
         });
@@ -330,7 +365,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private ByteReader readStateRow(EngineView view) {
     byte[] value = view.getValue(Family.STATE, stateKey);
     if (value == null) {
-      throw new IllegalStateException("partition=%d is empty".formatted(rowKeys.getPartition()));
+      throw new IllegalStateException("partition=%d is empty".formatted(partition));
     }
     return RowChecksums.verifyChecksum(stateKey, value);
   }
@@ -339,7 +374,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     ByteReader stateRow = readStateRow(view);
     StateRow state = StateRow.readFrom(stateRow);
     var copyTree = new HashTree();
-    new HashTreeLog(copyTree, rowKeys).loadTree(view, stateRow);
+    new HashTreeLog(copyTree).loadTree(view, stateRow);
     return new DifferenceExporter.CopyState(
         Objects.requireNonNull(state.header()),
         state.queueRange(),
@@ -352,21 +387,20 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         state.header(),
         state.tree(),
         engine.getFileBytes(),
-        new DifferenceExporter(files, rowKeys, this::readCopyState));
+        new DifferenceExporter(files, this::readCopyState));
   }
 
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {
     List<Mutation> mutations = new ArrayList<>();
     for (Table table : Table.values()) {
-      Section section = Section.getSection(table);
+      Section section = table.getSection();
       mutations.add(
-          new Mutation.DeleteRange(
-              getFamily(table), rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section)));
+          new Mutation.DeleteRange(Family.STATE, section.getStartKey(), section.getEndKey()));
     }
     ByteReader copiedRow = readStateRow(copy);
-    long copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
+    List<Long> copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
     ByteWriter stateRow =
-        new StateRow(QueueRange.createEmptyRange(rowKeys), header, copiedTombstoneBytes)
+        new StateRow(QueueRange.EMPTY, header, copiedTombstoneBytes)
             .beginEncoding()
             .writeBytes(copiedRow.readBytes(copiedRow.getRemaining()));
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
@@ -375,7 +409,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private synchronized void decodeState(ByteReader stateRow) {
     StateRow state = StateRow.readFrom(stateRow);
-    tombstoneBytes = state.tombstoneBytes();
+    Arrays.setAll(groupTombstoneBytes, state.tombstoneBytes()::get);
+    tombstoneBytes = Arrays.stream(groupTombstoneBytes).sum();
     treeLog.loadTree(engine, stateRow);
     keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
     buffer.publishBatch(state.header(), state.queueRange());
@@ -384,7 +419,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   private List<Mutation> encodeState() {
     List<Mutation> mutations = new ArrayList<>();
     ByteWriter stateRow =
-        new StateRow(getQueueRange(), getHeader(), tombstoneBytes).beginEncoding();
+        new StateRow(
+                getQueueRange(), getHeader(), Arrays.stream(groupTombstoneBytes).boxed().toList())
+            .beginEncoding();
     treeLog.writeChanges(mutations, stateRow);
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
     return mutations;
@@ -395,17 +432,26 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
    */
   final class Batch implements StoreBatch {
     private final List<Runnable> steps = new ArrayList<>();
-    private final List<KeyRows.Update> updates = new ArrayList<>();
+    private final List<KeyWrite> writes = new ArrayList<>();
     private QueueRange queueRange = getQueueRange();
     private long keyCountChange;
     private long tombstoneBytesChange;
     private long batchDeletedBytes;
 
     @Override
-    public void changeKey(
-        Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
-      KeyMetadata metadata = next == null ? null : next.metadata();
-      updates.add(new KeyRows.Update(key, previous, next));
+    public void beginEntry(EntryContext entry) {
+      if (entry.restartsIndex()) {
+        steps.add(buffer::clearRecentChanges);
+      }
+      steps.add(() -> buffer.getChangedKeys().beginEntry(entry));
+    }
+
+    @Override
+    public void changeKey(KeyWrite write) {
+      Key key = write.key();
+      KeyMetadata previous = write.previous();
+      KeyMetadata metadata = write.next();
+      writes.add(write);
       countKey(key, previous, -1);
       countKey(key, metadata, 1);
       if (previous != null && (metadata == null || metadata.isTombstone())) {
@@ -413,22 +459,23 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       }
       steps.add(
           () -> {
-            buffer.changeKey(key, previous, next, delta);
+            buffer.changeKey(write);
+            buffer.getChangedKeys().appendChange(key, previous, metadata);
             indexes.changeKey(key, previous, metadata);
-            tree.changeKey(key.getLeaf(), previous, metadata);
+            tree.changeKey(key, previous, metadata);
             treeLog.markLeafChanged(key.getLeaf());
           });
     }
 
     @Override
     public void putRow(Table table, byte[] key, byte[] value) {
-      byte[] rowKey = rowKeys.encodeSectionKey(Section.getSection(table), key);
+      byte[] rowKey = table.getSection().encodeRowKey(key);
       ByteWriter content = new ByteWriter(value.length + Integer.BYTES).writeBytes(value);
       byte[] row = RowChecksums.appendChecksum(rowKey, content);
       steps.add(
           () -> {
             queueRange = table == Table.QUEUE ? queueRange.includeRow(rowKey) : queueRange;
-            buffer.changeRows(getFamily(table), rows -> rows.putRow(rowKey, row));
+            buffer.changeRows(rows -> rows.putRow(rowKey, row));
           });
     }
 
@@ -441,32 +488,30 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     public void deleteRowsBefore(Table table, byte[] endKey) {
       deleteRows(table, new byte[0], endKey);
       if (table == Table.QUEUE) {
-        byte[] endRowKey = rowKeys.encodeSectionKey(Section.QUEUE, endKey);
+        byte[] endRowKey = Table.QUEUE.getSection().encodeRowKey(endKey);
         steps.add(() -> queueRange = queueRange.trimRowsBefore(endRowKey));
       }
     }
 
     @Override
     public void deleteRows(Table table, byte[] firstKey, byte[] endKey) {
-      byte[] startRowKey = rowKeys.encodeSectionKey(Section.getSection(table), firstKey);
-      byte[] endRowKey = rowKeys.encodeSectionKey(Section.getSection(table), endKey);
-      deleteRowRange(table, startRowKey, endRowKey);
+      byte[] startRowKey = table.getSection().encodeRowKey(firstKey);
+      byte[] endRowKey = table.getSection().encodeRowKey(endKey);
+      deleteRowRange(startRowKey, endRowKey);
     }
 
     /** Deletes all rows of every {@link Table}. */
     void clearTables() {
+      steps.add(buffer::clearRecentChanges);
       for (Table table : Table.values()) {
-        Section section = Section.getSection(table);
-        deleteRowRange(table, rowKeys.getSectionStart(section), rowKeys.getSectionEnd(section));
+        Section section = table.getSection();
+        deleteRowRange(section.getStartKey(), section.getEndKey());
       }
-      steps.add(() -> queueRange = QueueRange.createEmptyRange(rowKeys));
+      steps.add(() -> queueRange = QueueRange.EMPTY);
     }
 
-    private void deleteRowRange(Table table, byte[] startRowKey, byte[] endRowKey) {
-      steps.add(
-          () ->
-              buffer.changeRows(
-                  getFamily(table), rows -> rows.deleteRange(startRowKey, endRowKey)));
+    private void deleteRowRange(byte[] startRowKey, byte[] endRowKey) {
+      steps.add(() -> buffer.changeRows(rows -> rows.deleteRange(startRowKey, endRowKey)));
     }
 
     @Override
@@ -476,21 +521,23 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         long previousBytes = buffer.getCheckpointBytes();
         queueRange = getQueueRange();
         steps.forEach(Runnable::run);
-        keyRows.commitUpdates(updates, () -> buffer.publishBatch(nextHeader, queueRange));
+        keyRows.commitWrites(writes, () -> buffer.publishBatch(nextHeader, queueRange));
         keyCount += keyCountChange;
         tombstoneBytes += tombstoneBytesChange;
         deletedBytes.addAndGet(batchDeletedBytes);
         checkpointer.onBatchPublished();
         addedBytes = Math.max(0, buffer.getCheckpointBytes() - previousBytes);
       }
-      checkpointer.enforceBounds(updates.size());
+      checkpointer.enforceBounds(writes.size());
       engine.throttleCommit(addedBytes);
     }
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {
       if (metadata != null && metadata.isTombstone()) {
-        tombstoneBytesChange += sign * PartitionStore.estimateTombstoneBytes(key);
-      } else if (metadata != null) {
+        long byteCount = sign * PartitionStore.estimateTombstoneBytes(key);
+        tombstoneBytesChange += byteCount;
+        steps.add(() -> groupTombstoneBytes[key.getSlotGroup()] += byteCount);
+      } else if (metadata != null && !key.hasSuffix()) {
         keyCountChange += sign;
       }
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,13 +75,25 @@ public interface PartitionView {
   /** Like the other overload, for the keys whose hash is in {@code range}. */
   void scanMetadata(HashRange range, BiPredicate<Key, KeyMetadata> visitor);
 
+  /**
+   * Visits at least the keys of {@code slotGroup} that this replica has changed after the position
+   * {@code start} and through {@code end}, in any order and possibly repeatedly. Purged tombstones
+   * are no changes. Returns false if the index of recent changes does not reach back to {@code
+   * start}, so that some keys may be missing.
+   */
+  boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor);
+
   /** Visits the tombstones from {@code firstVersion} on, in ascending order of version. */
   default void scanTombstones(Version firstVersion, BiPredicate<Key, KeyMetadata> visitor) {
-    scanTombstones(firstVersion, new byte[0], visitor);
+    scanTombstones(firstVersion, null, visitor);
   }
 
-  /** Like the other overload, but omits the keys of {@code firstVersion} below {@code firstKey}. */
-  void scanTombstones(Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor);
+  /**
+   * Like the other overload, but resumes after the tombstone of {@code previousKey} at {@code
+   * firstVersion}, unless that key is null.
+   */
+  void scanTombstones(
+      Version firstVersion, @Nullable Key previousKey, BiPredicate<Key, KeyMetadata> visitor);
 
   /** Returns up to {@code limit} keys whose expiry time is at most {@code timeMillis}. */
   List<Key> findExpiredKeys(long timeMillis, int limit);

@@ -2,18 +2,16 @@ package io.headwater.storage;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.storage.RowKeys.Section;
 import java.util.Arrays;
 
 /**
  * The row keys from {@code start}, inclusive, to {@code end}, exclusive, that hold a partition's
  * queue. A read past the end needs no engine call, and no read visits trimmed rows.
  */
-record QueueRange(byte[] start, byte[] end) {
-  static QueueRange createEmptyRange(RowKeys rowKeys) {
-    byte[] sectionStart = rowKeys.getSectionStart(Section.QUEUE);
-    return new QueueRange(sectionStart, sectionStart);
-  }
+public record QueueRange(byte[] start, byte[] end) {
+  public static final QueueRange EMPTY =
+      new QueueRange(
+          Table.QUEUE.getSection().getStartKey(), Table.QUEUE.getSection().getStartKey());
 
   static QueueRange readFrom(ByteReader reader) {
     return new QueueRange(reader.readSizedBytes(), reader.readSizedBytes());
@@ -23,7 +21,7 @@ record QueueRange(byte[] start, byte[] end) {
     writer.writeSizedBytes(start).writeSizedBytes(end);
   }
 
-  QueueRange includeRow(byte[] rowKey) {
+  public QueueRange includeRow(byte[] rowKey) {
     return new QueueRange(
         Arrays.compareUnsigned(rowKey, start) < 0 ? rowKey : start,
         Arrays.compareUnsigned(rowKey, end) < 0 ? end : RowKeys.getSuccessor(rowKey));

@@ -1,8 +1,7 @@
 package io.headwater.storage;
 
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
-import io.headwater.record.KeyState;
+import io.headwater.storage.recent.ChangedKeyLog;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -49,18 +48,14 @@ final class WriteBuffer implements EngineView {
 
     /** See {@link PartitionSnapshot#openCheckpointSnapshot}. */
     Snapshot openCheckpointSnapshot() {
-      RowKeys rowKeys = view.rowKeys();
       var keyLog = new KeyChangeLog();
       var noChanges =
           new BufferedChanges(
-              keyLog,
-              keyLog.getEndAddress(),
-              new RowChanges(Family.INDEXES),
-              new RowChanges(Family.QUEUE));
+              keyLog, keyLog.getEndAddress(), RowChanges.NONE, new ChangedKeyLog(false));
       return new Snapshot(
           null,
-          QueueRange.createEmptyRange(rowKeys),
-          new BufferedView(noChanges, stored.snapshot, rowKeys),
+          QueueRange.EMPTY,
+          new BufferedView(noChanges, stored.snapshot),
           stored.addReference(),
           () -> 0);
     }
@@ -100,30 +95,34 @@ final class WriteBuffer implements EngineView {
       QueueRange queueRange) {}
 
   private final Engine engine;
-  private final RowKeys rowKeys;
   private KeyChangeLog keyLog = new KeyChangeLog();
-  private RowChanges indexRows = new RowChanges(Family.INDEXES);
-  private RowChanges queueRows = new RowChanges(Family.QUEUE);
+  private RowChanges stateRows = RowChanges.NONE;
+  private ChangedKeyLog changedKeys = new ChangedKeyLog(false);
   private volatile State state;
 
-  WriteBuffer(Engine engine, RowKeys rowKeys) {
+  WriteBuffer(Engine engine) {
     this.engine = engine;
-    this.rowKeys = rowKeys;
-    state = new State(captureChanges(), null, null, QueueRange.createEmptyRange(rowKeys));
+    state = new State(captureChanges(), null, null, QueueRange.EMPTY);
   }
 
-  void changeKey(
-      Key key, @Nullable KeyMetadata previous, @Nullable KeyState next, byte @Nullable [] delta) {
-    keyLog.appendChange(key, previous, next, delta);
+  void changeKey(KeyWrite write) {
+    keyLog.appendChange(write);
   }
 
-  /** {@code family} is INDEXES or QUEUE. */
-  void changeRows(Family family, UnaryOperator<RowChanges> change) {
-    if (family == Family.QUEUE) {
-      queueRows = change.apply(queueRows);
-    } else {
-      indexRows = change.apply(indexRows);
-    }
+  /** Returns the log of the active changes for {@link Table#RECENT_CHANGES}. */
+  ChangedKeyLog getChangedKeys() {
+    return changedKeys;
+  }
+
+  /** Empties the index of recent changes, with its buffered part. */
+  void clearRecentChanges() {
+    Section section = Table.RECENT_CHANGES.getSection();
+    stateRows = stateRows.deleteRange(section.getStartKey(), section.getEndKey());
+    changedKeys = new ChangedKeyLog(true);
+  }
+
+  void changeRows(UnaryOperator<RowChanges> change) {
+    stateRows = change.apply(stateRows);
   }
 
   /** Shows the changes so far to readers, all at once. */
@@ -158,12 +157,15 @@ final class WriteBuffer implements EngineView {
   /** Returns the size of the active and the frozen changes. */
   long getHeapBytes() {
     Frozen frozen = state.frozen;
-    return keyLog.getHeapBytes() + getRowBytes() + (frozen == null ? 0 : frozen.heapBytes);
+    return keyLog.getHeapBytes()
+        + stateRows.getHeapBytes()
+        + changedKeys.getHeapBytes()
+        + (frozen == null ? 0 : frozen.heapBytes);
   }
 
   /** Returns about how much heap the checkpoint of the active changes needs beside them. */
   long getCheckpointBytes() {
-    return keyLog.getCheckpointBytes() + getRowBytes();
+    return keyLog.getCheckpointBytes() + stateRows.getHeapBytes();
   }
 
   byte @Nullable [] getHeader() {
@@ -234,25 +236,21 @@ final class WriteBuffer implements EngineView {
         () -> frozenBytes + active.getHeapBytes());
   }
 
-  private long getRowBytes() {
-    return indexRows.getHeapBytes() + queueRows.getHeapBytes();
-  }
-
-  private BufferedView createView(State source, EngineView stored) {
+  private static BufferedView createView(State source, EngineView stored) {
     EngineView belowActive =
-        source.frozen == null ? stored : new BufferedView(source.frozen.changes, stored, rowKeys);
-    return new BufferedView(source.active, belowActive, rowKeys);
+        source.frozen == null ? stored : new BufferedView(source.frozen.changes, stored);
+    return new BufferedView(source.active, belowActive);
   }
 
   private void restartChanges(@Nullable Frozen frozen) {
     keyLog = new KeyChangeLog();
-    indexRows = new RowChanges(Family.INDEXES);
-    queueRows = new RowChanges(Family.QUEUE);
+    changedKeys = new ChangedKeyLog(false);
+    stateRows = RowChanges.NONE;
     State previous = state;
     state = new State(captureChanges(), frozen, previous.header, previous.queueRange);
   }
 
   private BufferedChanges captureChanges() {
-    return new BufferedChanges(keyLog, keyLog.getEndAddress(), indexRows, queueRows);
+    return new BufferedChanges(keyLog, keyLog.getEndAddress(), stateRows, changedKeys);
   }
 }

@@ -18,21 +18,20 @@ final class KeyRowsTest {
   private static final Key KEY = createKey(0);
 
   @AutoClose private final RecordCache cache = new RecordCache(8 << 10);
-  private final RowKeys rowKeys = new RowKeys(0);
   private final WriteBuffer buffer =
-      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run), rowKeys);
-  private final KeyRows keyRows = new KeyRows(buffer, rowKeys, cache);
+      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run));
+  private final KeyRows keyRows = new KeyRows(buffer, cache);
 
   @Test
   void evictionBetweenTwoUpdatesOfOneBatchLeavesNoStaleEntry() {
     commitUpdates(List.of(appendUpdate(1)));
     assertThat(keyRows.getRecord(KEY)).isEqualTo(keyRows.findCachedRecord(KEY)).isNotNull();
-    List<KeyRows.Update> updates = List.of(appendUpdate(2), appendUpdate(3));
+    List<KeyWrite> updates = List.of(appendUpdate(2), appendUpdate(3));
 
     commitUpdates(
         new AbstractList<>() {
           @Override
-          public KeyRows.Update get(int index) {
+          public KeyWrite get(int index) {
             if (index == 1) {
               evictAllEntries();
             }
@@ -53,18 +52,18 @@ final class KeyRowsTest {
     return KeyState.createState(KEY, version, TestStores.createRecord(sequence, 100));
   }
 
-  private KeyRows.Update appendUpdate(int sequence) {
+  private KeyWrite appendUpdate(int sequence) {
     var update =
-        new KeyRows.Update(
+        KeyWrite.createWhole(
             KEY,
             sequence == 1 ? null : createState(sequence - 1).metadata(),
             createState(sequence));
-    buffer.changeKey(KEY, update.previous(), update.next(), null);
+    buffer.changeKey(update);
     return update;
   }
 
-  private void commitUpdates(List<KeyRows.Update> updates) {
-    keyRows.commitUpdates(
+  private void commitUpdates(List<KeyWrite> updates) {
+    keyRows.commitWrites(
         updates, () -> buffer.publishBatch(TestStores.HEADER, buffer.getQueueRange()));
   }
 
@@ -72,7 +71,7 @@ final class KeyRowsTest {
   private void evictAllEntries() {
     int owner = cache.createOwner();
     for (int index = 0; index < 100; index++) {
-      cache.getShard(KEY.getHash()).putState(owner, createKey(index), null, () -> true);
+      cache.getShard(KEY.getHash()).putAbsence(owner, createKey(index), () -> true);
     }
   }
 }

@@ -7,15 +7,19 @@ import static io.headwater.storage.rocks.TestStores.writeRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.delta.Deltas;
+import io.headwater.delta.Patches;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
+import io.headwater.record.Version;
 import io.headwater.simulation.MemoryEngine;
 import io.headwater.storage.cache.RecordCache;
 import io.headwater.storage.rocks.TestStores;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.AfterEach;
@@ -28,8 +32,8 @@ class WriteBufferTest {
   private static final Key KEY = createKey(0);
 
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
-  private final MemoryEngine engine =
-      new MemoryEngine(MemoryEngine.Image.EMPTY, 1, backgroundTasks::add);
+  private final List<MemoryEngine> engines = List.of(createEngine(), createEngine());
+  private final MemoryEngine engine = engines.getFirst();
   private final List<Mutation> writtenMutations = new ArrayList<>();
   private final CheckpointScheduler scheduler = new CheckpointScheduler(BUFFER_BYTES);
   private final EnginePartitionStore store = openPartition(0);
@@ -63,13 +67,17 @@ class WriteBufferTest {
     append.putRow(Table.QUEUE, new byte[] {1}, new byte[100]);
     append.commit(TestStores.HEADER);
     StoreBatch removal = store.beginBatch();
-    removal.changeKey(KEY, store.getMetadata(KEY), null, null);
+    removal.changeKey(KeyWrite.createWhole(KEY, store.getMetadata(KEY), null));
     removal.deleteRowsBefore(Table.QUEUE, new byte[] {2});
     removal.commit(TestStores.HEADER);
 
     store.writeCheckpoint();
     assertThat(writtenMutations)
-        .filteredOn(mutation -> mutation.family() != Family.STATE)
+        .filteredOn(
+            mutation ->
+                !(mutation instanceof Mutation.Put put
+                    && put.family() == Family.STATE
+                    && Arrays.equals(put.key(), Section.STATE.getStartKey())))
         .singleElement()
         .isInstanceOf(Mutation.DeleteRange.class);
   }
@@ -78,17 +86,19 @@ class WriteBufferTest {
   void patchesApplyOnceWhileBothTheBufferAndTheEngineHoldThem() {
     writeVersions(0, 1);
     store.writeCheckpoint();
-    writeVersions(1, 3);
+    writeIncrement(1);
+    writeIncrement(2);
     List<PartitionSnapshot> snapshots = new ArrayList<>();
     afterEngineWrite =
         () -> {
           assertThat(store.getRecord(KEY)).isEqualTo(createVersion(2));
-          writeVersions(3, 5);
+          writeIncrement(3);
+          writeIncrement(4);
           snapshots.add(store.openSnapshot());
         };
     store.writeCheckpoint();
     afterEngineWrite = () -> {};
-    writeVersions(5, 6);
+    writeIncrement(5);
     store.writeCheckpoint();
 
     try (PartitionSnapshot snapshot = snapshots.getFirst()) {
@@ -125,15 +135,32 @@ class WriteBufferTest {
   void checkpointDoesNotHideADamagedRow() {
     writeVersions(0, 2);
     store.writeCheckpoint();
-    writeVersions(2, 3);
-    assertThat(engine.damageRow(Family.METADATA, store.rowKeys.encodeKey(KEY))).isTrue();
+    writeIncrement(2);
+    assertThat(engine.damageRow(Family.METADATA, RowKeys.encodeKey(KEY))).isTrue();
     store.writeCheckpoint();
+    assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
+    assertThat(store.getDamage()).isNotNull();
+  }
+
+  @Test
+  void checkpointFindsAnIncrementThatDoesNotFollowTheStoredRow() {
+    writeVersions(0, 1);
+    store.writeCheckpoint();
+    writeIncrement(2);
+
+    store.writeCheckpoint();
+
+    assertThat(store.getDamage()).contains("which its patch does not follow");
     assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
   }
 
   @Test
   void separatesKeysWithEqualHashes() {
-    List<Key> keys = List.of(createCollidingKey(1), createCollidingKey(2), createCollidingKey(3));
+    List<Key> keys =
+        List.of(
+            TestStores.createCollidingKey(1),
+            TestStores.createCollidingKey(2),
+            TestStores.createCollidingKey(3));
     assertThat(keys).map(Key::getHash).containsOnly(keys.getFirst().getHash());
     for (int version = 0; version < 9; version++) {
       writeRecord(store, keys.get(2 - version % 3), version + 1, createVersion(version));
@@ -148,14 +175,6 @@ class WriteBufferTest {
     }
   }
 
-  /** XXH3 multiplies bytes 8 to 15 by zero if bytes 0 to 7 equal those of its default secret. */
-  private static Key createCollidingKey(int number) {
-    byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
-    bytes[8] = (byte) number;
-    System.arraycopy(new byte[] {'{', 'a', '}'}, 0, bytes, 20, 3);
-    return new Key(bytes);
-  }
-
   /** Each version appends a byte, so a patch that is applied twice gives a wrong record. */
   private static byte[] createVersion(int version) {
     return createRecord(0, PAYLOAD_BYTES + version);
@@ -167,25 +186,43 @@ class WriteBufferTest {
     }
   }
 
+  /** Writes {@code version} as a follower does that gets only the patch from the one before. */
+  private void writeIncrement(int version) {
+    byte[] previousRecord = createVersion(version - 1);
+    byte[] record = createVersion(version);
+    byte[] increment =
+        Patches.createPatch(
+            previousRecord.length, Deltas.encodeDelta(previousRecord, record), record);
+    KeyMetadata previous =
+        KeyState.createState(KEY, new Version(1, version), previousRecord).metadata();
+    KeyMetadata next = KeyState.createState(KEY, new Version(1, version + 1), record).metadata();
+    StoreBatch batch = store.beginBatch();
+    batch.changeKey(new KeyWrite(KEY, previous, next, null, null, increment, null));
+    batch.commit(TestStores.HEADER);
+  }
+
   private boolean isDurable(int partition) {
     while (!backgroundTasks.isEmpty()) {
       backgroundTasks.remove().run();
     }
-    var restarted = new MemoryEngine(engine.getDurableImage(), 1, Runnable::run);
-    return restarted.getValue(Family.METADATA, new RowKeys(partition).encodeKey(KEY)) != null;
+    var restarted = new MemoryEngine(engines.get(partition).getDurableImage(), 1, Runnable::run);
+    return restarted.getValue(Family.METADATA, RowKeys.encodeKey(KEY)) != null;
+  }
+
+  private MemoryEngine createEngine() {
+    return new MemoryEngine(MemoryEngine.Image.EMPTY, 1, backgroundTasks::add);
   }
 
   private EnginePartitionStore openPartition(int partition) {
     Engine observedEngine =
         TestStores.observeEngine(
-            engine,
+            engines.get(partition),
             (methodName, arguments) -> {
               if (methodName.equals("writeBatch")) {
                 ((List<?>) arguments[0]).forEach(item -> writtenMutations.add((Mutation) item));
                 afterEngineWrite.run();
               }
             });
-    return new EnginePartitionStore(
-        observedEngine, new RowKeys(partition), new RecordCache(0), scheduler);
+    return new EnginePartitionStore(observedEngine, partition, new RecordCache(0), scheduler);
   }
 }

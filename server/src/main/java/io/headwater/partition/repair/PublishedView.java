@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +112,14 @@ public final class PublishedView implements PartitionView {
   }
 
   @Override
+  public boolean scanChangedKeys(int slotGroup, Version start, Version end, Consumer<Key> visitor) {
+    return snapshot.scanChangedKeys(slotGroup, start, end, visitor);
+  }
+
+  @Override
   public void scanTombstones(
-      Version firstVersion, byte[] firstKey, BiPredicate<Key, KeyMetadata> visitor) {
-    snapshot.scanTombstones(firstVersion, firstKey, visitor);
+      Version firstVersion, @Nullable Key previousKey, BiPredicate<Key, KeyMetadata> visitor) {
+    snapshot.scanTombstones(firstVersion, previousKey, visitor);
   }
 
   @Override

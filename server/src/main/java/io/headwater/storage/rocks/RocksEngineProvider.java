@@ -7,11 +7,10 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.EngineProvider;
-import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.NodeStore;
-import io.headwater.storage.RowKeys;
 import io.headwater.storage.StoreStatus;
+import io.headwater.storage.migration.MigrationHost;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +35,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +58,6 @@ public final class RocksEngineProvider implements EngineProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngineProvider.class);
 
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
-  private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(1);
   private static final Duration MAX_RETRY_INTERVAL = Duration.ofMillis(32);
 
@@ -73,11 +70,13 @@ public final class RocksEngineProvider implements EngineProvider {
   private final ParallelReader parallelReader = new ParallelReader();
   private final Map<Integer, RocksEngine> engines = new ConcurrentHashMap<>();
   private final ScheduledExecutorService flushExecutor =
-      createExecutor("storage-flush-", CompactionPools.FLUSH_THREAD_COUNT);
+      createExecutor("storage-flush-", RocksOptions.FLUSH_THREAD_COUNT);
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
-  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 3);
+  private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 2);
   private final ExecutorService importExecutor = createExecutor("storage-import-", 1);
+  private final ExecutorService compactionExecutor;
+  private final CompactionScheduler compactionScheduler;
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
@@ -96,37 +95,40 @@ public final class RocksEngineProvider implements EngineProvider {
           DurableFiles.createDirectories(config.directory);
           RocksFiles.loadLibrary(config.directory);
         });
-    new CompactionPools(config.coreCount).resizePools();
-    options = new RocksOptions(budget, config.replicaCount, adjuster);
+    int maxJobCount = adjuster.getMaxJobCount(config.coreCount);
+    options = new RocksOptions(budget, config.replicaCount, maxJobCount, adjuster);
+    compactionExecutor = createExecutor("storage-compaction-", maxJobCount);
+    compactionScheduler =
+        new CompactionScheduler(maxJobCount, job -> compactionExecutor.execute(() -> runTask(job)));
     status = new StoreStatus(null, false, false, 0, 0, 0, 0, options.getMaxReplicaCount());
     scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
     scheduleRepeatedly(MONITOR_INTERVAL, this::divideDescriptors);
     scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
     scheduleRepeatedly(MONITOR_INTERVAL, () -> options.getWriteRate().adjustRate(MONITOR_INTERVAL));
-    scheduleRepeatedly(RECLAIM_INTERVAL, () -> engines.values().forEach(RocksEngine::reclaimSpace));
   }
 
   /**
-   * Opens a node's store and its partitions, after migrating one of release 0.1.0.
+   * Opens a node's store and its partitions, after migrating those of earlier formats. The result
+   * of {@link MigrationHost#isReplicated} replaces {@link Config#replicated}.
    *
-   * @param metadataGroupId the partition that is opened first, for {@code isReplicated}
-   * @param isReplicated reads only that partition; its result replaces {@link Config#replicated}
    * @throws DamagedDataException if a partition is damaged and not replicated
    * @throws io.headwater.binary.MalformedDataException if a stored format version is unknown
    */
-  public static NodeStore openStore(
-      Config config, int metadataGroupId, Predicate<NodeStore> isReplicated) {
+  public static NodeStore openStore(Config config, MigrationHost host) {
+    return openStore(config, host, StoreMigration.Hooks.NONE);
+  }
+
+  static NodeStore openStore(Config config, MigrationHost host, StoreMigration.Hooks hooks) {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      var migration = new RocksMigration(provider, store::openPartition);
-      migration.copyPartitionEarly(metadataGroupId);
-      provider.replicated = isReplicated.test(store);
+      var migration = new StoreMigration(provider, store::openPartition, host, hooks);
+      provider.replicated = host.isReplicated(migration.readHeader(host.getMetadataGroupId()));
+      migration.migrateStore();
       List<Integer> groupIds = new ArrayList<>(RocksFiles.listNumbers(config.directory));
       groupIds.removeAll(provider.engines.keySet());
       runInParallel(
           groupIds, groupId -> provider.engines.put(groupId, provider.createEngine(groupId)));
-      migration.migrateStore();
       return store;
     } catch (RuntimeException exception) {
       store.close();
@@ -178,8 +180,10 @@ public final class RocksEngineProvider implements EngineProvider {
   @Override
   public synchronized void close() {
     if (!closed) {
+      compactionScheduler.stopScheduling();
       runInParallel(List.copyOf(engines.values()), RocksEngine::close);
       closed = true;
+      compactionExecutor.close();
       checkpointExecutor.close();
       importExecutor.close();
       flushExecutor.shutdownNow();
@@ -212,29 +216,13 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   RocksDatabase openDatabase(Path directory, RocksOptions.Mode mode) {
-    RocksDatabase database = openCheckedDatabase(directory, mode);
-    List<Family> families =
-        database.isCompacting() ? database.findFamiliesWithDynamicLevels() : List.of();
-    if (families.isEmpty()) {
-      return database;
-    }
-    // No compaction would reach those files again, so their deleted rows would never be dropped.
-    database.close();
-    try (RocksDatabase idle = openCheckedDatabase(directory, RocksOptions.Mode.NO_COMPACTION)) {
-      families.forEach(idle::refitLevels);
-    } catch (UncheckedIOException | DamagedDataException exception) {
-      LOGGER.warn("Cannot refit the levels before the next start: {}", exception.getMessage());
-    }
-    return openCheckedDatabase(directory, mode);
-  }
-
-  private RocksDatabase openCheckedDatabase(Path directory, RocksOptions.Mode mode) {
-    var database = new RocksDatabase(directory, options, mode, parallelReader);
+    var database = new RocksDatabase(directory, options, mode, parallelReader, compactionScheduler);
     try {
-      new CompactionPools(config.coreCount).resizePools();
       database.checkFamilyIds();
-      RocksRedoLog.checkFormatVersion(
-          database, directory.equals(config.directory) ? 1 : RowKeys.FORMAT_VERSION);
+      RocksRedoLog.checkFormatVersion(database);
+      if (database.isCompacting()) {
+        database.getCompactor().startJobs();
+      }
       return database;
     } catch (RuntimeException exception) {
       database.close();

@@ -9,11 +9,13 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,7 @@ class DifferenceTransferTest extends StorePairFixture {
     writeSource(-1, Records.createRecord(0, 5000, new byte[1], 0, 1));
     writeSource(1, null);
     StoreBatch purge = source.beginBatch();
-    purge.changeKey(createKey(2), source.getMetadata(createKey(2)), null, null);
+    purge.changeKey(KeyWrite.createWhole(createKey(2), source.getMetadata(createKey(2)), null));
     purge.commit(TestStores.HEADER);
     replaceTableRows(source, (byte) 2);
   }
@@ -73,7 +75,8 @@ class DifferenceTransferTest extends StorePairFixture {
   void removesMoreKeysThanOneBatchHolds() {
     StoreBatch purge = source.beginBatch();
     for (int index = 3000; index < KEY_COUNT; index++) {
-      purge.changeKey(createKey(index), source.getMetadata(createKey(index)), null, null);
+      purge.changeKey(
+          KeyWrite.createWhole(createKey(index), source.getMetadata(createKey(index)), null));
     }
     purge.commit(TestStores.HEADER);
 
@@ -110,7 +113,7 @@ class DifferenceTransferTest extends StorePairFixture {
 
   private static void replaceTableRows(PartitionStore store, byte rowNumber) {
     StoreBatch batch = store.beginBatch();
-    for (Table table : Table.values()) {
+    for (Table table : EnumSet.complementOf(EnumSet.of(Table.RECENT_CHANGES))) {
       batch.deleteRowsBefore(table, new byte[] {rowNumber});
       batch.putRow(table, new byte[] {rowNumber}, new byte[] {rowNumber, 7});
     }

@@ -24,7 +24,6 @@ import io.headwater.storage.Mutation;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
-import io.headwater.storage.RowKeys;
 import io.headwater.storage.Scrubber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -273,10 +272,7 @@ class RocksEngineTest {
       snapshots.add(idleStore.openSnapshot());
     }
     RocksDatabase database = TestStores.getDatabase(engines, 0);
-    database
-        .getNativeDatabase()
-        .compactRange(
-            database.getHandle(Family.RECORDS), new byte[1], new RowKeys(0).getPartitionEnd());
+    engines.openEngine(0).requestCompaction();
     await().atMost(TIMEOUT).until(() -> database.getFileBytes() < 2 << 20);
     snapshots.forEach(PartitionSnapshot::close);
   }
@@ -444,7 +440,8 @@ class RocksEngineTest {
   private void verifyQuarantineRecovers() {
     assertThatThrownBy(this::openStore).isInstanceOf(DamagedDataException.class);
     nodeStore =
-        RocksEngineProvider.openStore(TestStores.createConfig(directory, true), 1, _ -> true);
+        RocksEngineProvider.openStore(
+            TestStores.createConfig(directory, true), new TestStores.Host(1, true));
     assertThat(directory.resolve("0/damaged")).isNotEmptyDirectory();
     assertThat(nodeStore.openPartition(0).getHeader()).isNull();
     assertThat(nodeStore.openPartition(0).getKeyCount()).isZero();

@@ -11,9 +11,12 @@ import io.headwater.storage.Engine;
 import io.headwater.storage.EngineProvider;
 import io.headwater.storage.Export;
 import io.headwater.storage.Exporter;
+import io.headwater.storage.Family;
+import io.headwater.storage.KeyWrite;
 import io.headwater.storage.MemoryBudget;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
+import io.headwater.storage.migration.MigrationHost;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -21,7 +24,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -37,7 +42,28 @@ public final class TestStores {
   @SuppressWarnings("MutablePublicArray") // No test writes to it.
   public static final byte[] HEADER = {1};
 
+  /** A node that knows whether it is {@code replicated} without reading a header. */
+  record Host(int metadataGroupId, boolean replicated) implements MigrationHost {
+    @Override
+    public int getMetadataGroupId() {
+      return metadataGroupId;
+    }
+
+    @Override
+    public boolean isReplicated(byte[] metadataHeader) {
+      return replicated;
+    }
+  }
+
   private TestStores() {}
+
+  /** XXH3 multiplies bytes 8 to 15 by zero if bytes 0 to 7 equal those of its default secret. */
+  public static Key createCollidingKey(int number) {
+    byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
+    bytes[8] = (byte) number;
+    System.arraycopy(new byte[] {'{', 'a', '}'}, 0, bytes, 20, 3);
+    return new Key(bytes);
+  }
 
   public static Key createKey(int index) {
     return new Key(("key:" + index).getBytes(UTF_8));
@@ -57,10 +83,12 @@ public final class TestStores {
     boolean hasDelta = record != null && previous != null && previous.record() != null;
     StoreBatch batch = store.beginBatch();
     batch.changeKey(
-        key,
-        previous == null ? null : previous.metadata(),
-        KeyState.createState(key, version, record),
-        hasDelta ? Deltas.encodeDelta(previous.record(), record) : null);
+        KeyWrite.planWrite(
+            key,
+            previous == null ? null : previous.metadata(),
+            KeyState.createState(key, version, record),
+            hasDelta ? Deltas.encodeDelta(previous.record(), record) : null,
+            store::getBasePatch));
     batch.commit(HEADER);
   }
 
@@ -105,6 +133,12 @@ public final class TestStores {
   /** Returns null if the engine of {@code groupId} is empty. */
   static RocksDatabase getDatabase(EngineProvider engines, int groupId) {
     return ((RocksEngine) engines.openEngine(groupId)).readDatabase(database -> database, null);
+  }
+
+  static List<TableFile> listTableFiles(RocksDatabase database, Family family) {
+    return TableFile.listFiles(
+        database.getNativeDatabase().getColumnFamilyMetaData(database.getHandle(family)),
+        Long.MAX_VALUE);
   }
 
   /**

@@ -5,32 +5,21 @@ import static io.headwater.storage.rocks.TestStores.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.headwater.binary.ByteWriter;
-import io.headwater.hashtree.HashTree;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
-import io.headwater.storage.AbstractPartitionView;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.EngineNodeStore;
-import io.headwater.storage.Family;
-import io.headwater.storage.MetadataRow;
-import io.headwater.storage.Mutation;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionModel;
 import io.headwater.storage.PartitionStore;
-import io.headwater.storage.RowChecksums;
-import io.headwater.storage.RowKeys;
-import io.headwater.storage.RowKeys.Section;
 import io.headwater.storage.Table;
+import io.headwater.storage.migration.MigrationHost;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -40,15 +29,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /** {@code FixtureTest} migrates real data of release 0.1.0; these tests add crashes and damage. */
-class RocksMigrationTest {
+class Format1MigrationTest {
   private static final int PARTITION_COUNT = 3;
   private static final int KEY_COUNT = 1000;
   private static final byte[] TRIMMED_QUEUE_KEY = {1};
@@ -59,31 +43,17 @@ class RocksMigrationTest {
   @TempDir Path directory;
 
   @BeforeEach
-  void writeFormat1Store() throws RocksDBException {
-    var leveling =
-        new RocksOptions.Adjuster() {
-          @Override
-          public void adjustFamily(
-              Family family, ColumnFamilyOptions options, BlockBasedTableConfig table) {
-            options.setCompactionStyle(CompactionStyle.LEVEL);
-          }
-        };
-    try (var engines =
-            new RocksEngineProvider(TestStores.createConfig(directory, false), leveling);
-        RocksDatabase database = engines.openDatabase(directory, RocksOptions.Mode.NO_COMPACTION);
-        var writeOptions = new WriteOptions().setDisableWAL(true)) {
+  void writeFormat1Store() throws IOException, RocksDBException {
+    try (var writer = new LegacyStoreWriter(directory, 1, 0)) {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        try (var batch = new WriteBatch(RocksBatchEncoder.encodeBatch(createRows(partition)))) {
-          database.getNativeDatabase().write(writeOptions, batch);
+        for (int index = 0; index < KEY_COUNT; index++) {
+          writer.putKey(createKey(index), createState(partition, index), null);
         }
-        database.flushMemtables();
-        var rowKeys = new RowKeys(partition);
-        database
-            .getNativeDatabase()
-            .compactRange(
-                database.getHandle(Family.RECORDS),
-                rowKeys.getPartitionStart(),
-                rowKeys.getPartitionEnd());
+        writer.putTableRow(Table.QUEUE, TRIMMED_QUEUE_KEY, TRIMMED_QUEUE_KEY);
+        for (Table table : TABLES) {
+          writer.putTableRow(table, TABLE_KEY, TABLE_KEY);
+        }
+        writer.finishPartition(TestStores.HEADER, TABLE_KEY);
       }
     }
   }
@@ -132,12 +102,21 @@ class RocksMigrationTest {
     TestStores.corruptLargestFile(directory);
     List<Path> tables = TestStores.listFiles(directory, ".sst");
 
+    var host =
+        new MigrationHost() {
+          @Override
+          public int getMetadataGroupId() {
+            return 0;
+          }
+
+          @Override
+          public boolean isReplicated(byte[] metadataHeader) {
+            return metadataHeader == null;
+          }
+        };
+
     assertThatThrownBy(
-            () ->
-                RocksEngineProvider.openStore(
-                    TestStores.createConfig(directory, true),
-                    0,
-                    store -> store.openPartition(0).getHeader() == null))
+            () -> RocksEngineProvider.openStore(TestStores.createConfig(directory, true), host))
         .isInstanceOf(DamagedDataException.class);
 
     assertThat(TestStores.listFiles(directory, ".sst")).containsAll(tables);
@@ -166,7 +145,8 @@ class RocksMigrationTest {
 
   private NodeStore openStore(boolean replicated) {
     return RocksEngineProvider.openStore(
-        TestStores.createConfig(directory, replicated), PARTITION_COUNT, _ -> replicated);
+        TestStores.createConfig(directory, replicated),
+        new TestStores.Host(PARTITION_COUNT, replicated));
   }
 
   private long measureOldDatabase() throws IOException {
@@ -196,7 +176,7 @@ class RocksMigrationTest {
                         }
                         return method.invoke(store.openPartition(groupId), arguments);
                       });
-      assertThatThrownBy(new RocksMigration(engines, failingStores)::migrateStore)
+      assertThatThrownBy(() -> new Format1Migration(engines, failingStores).migrateStore(_ -> {}))
           .hasMessage("interrupted");
     }
   }
@@ -218,52 +198,5 @@ class RocksMigrationTest {
     var version = new Version(1, index + 1);
     byte[] record = index % 10 == 0 ? null : createRecord(index, index * (5 + partition));
     return KeyState.createState(createKey(index), version, record);
-  }
-
-  private static List<Mutation> createRows(int partition) {
-    var rowKeys = new RowKeys(partition);
-    var tree = new HashTree();
-    List<Mutation> rows =
-        new ArrayList<>(
-            List.of(new Mutation.Put(Family.STATE, RocksRedoLog.FORMAT_KEY, new byte[] {1})));
-    for (int index = 0; index < KEY_COUNT; index++) {
-      byte[] key = createKey(index).getBytes();
-      long hash = Hashing.xxh3_64().hashBytesToLong(key);
-      byte[] rowKey =
-          new ByteWriter()
-              .writeBytes(rowKeys.getPartitionStart())
-              .writeLong(hash)
-              .writeBytes(key)
-              .toByteArray();
-      KeyState state = createState(partition, index);
-      byte[] payload = Objects.requireNonNullElse(state.record(), MetadataRow.NO_PAYLOAD);
-      if (MetadataRow.hasRecordRow(state.metadata())) {
-        rows.add(new Mutation.Put(Family.RECORDS, rowKey, payload));
-        payload = MetadataRow.NO_PAYLOAD;
-      }
-      rows.add(
-          new Mutation.Put(
-              Family.METADATA,
-              rowKey,
-              new MetadataRow(state.metadata(), payload).encodeRow(rowKey)));
-      tree.changeKey(Key.getLeaf(hash), null, state.metadata());
-    }
-    rows.add(createTableRow(rowKeys, Table.QUEUE, TRIMMED_QUEUE_KEY));
-    TABLES.forEach(table -> rows.add(createTableRow(rowKeys, table, TABLE_KEY)));
-    var stateRow =
-        new ByteWriter()
-            .writeSizedBytes(rowKeys.encodeSectionKey(Section.QUEUE, TABLE_KEY))
-            .writeSizedBytes(rowKeys.getSectionEnd(Section.QUEUE));
-    tree.writeLeaves(stateRow.writeNullableBytes(TestStores.HEADER).writeVarint(0).writeVarint(0));
-    rows.add(
-        RowChecksums.createPut(Family.STATE, Format1Partition.getStateKey(partition), stateRow));
-    return rows;
-  }
-
-  private static Mutation createTableRow(RowKeys rowKeys, Table table, byte[] key) {
-    return RowChecksums.createPut(
-        AbstractPartitionView.getFamily(table),
-        rowKeys.encodeSectionKey(Section.getSection(table), key),
-        new ByteWriter().writeBytes(key));
   }
 }

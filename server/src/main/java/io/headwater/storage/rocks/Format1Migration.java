@@ -1,21 +1,23 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.record.Slots;
 import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
-import io.headwater.storage.Family;
-import io.headwater.storage.Mutation;
 import io.headwater.storage.PartitionStore;
-import io.headwater.storage.RowKeys;
+import io.headwater.storage.migration.Format1Converter;
+import io.headwater.storage.migration.LegacyPartition;
+import io.headwater.storage.migration.LegacyRowKeys;
+import io.headwater.storage.migration.LegacyView.LegacyFamily;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
-import org.rocksdb.WriteBatch;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +27,11 @@ import org.slf4j.LoggerFactory;
  * whose files are freed as the migration proceeds. After a crash, it starts again with the
  * partitions that the old database still has.
  */
-final class RocksMigration {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RocksMigration.class);
+final class Format1Migration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Format1Migration.class);
+
+  /** The partitions, the metadata group and the node's stored metadata. */
+  private static final int GROUP_COUNT = Slots.SLOT_COUNT + 2;
 
   /** The partitions of one round are on the disk twice. */
   private static final int MIN_ROUND_COUNT = 8;
@@ -41,34 +46,39 @@ final class RocksMigration {
   private final IntFunction<PartitionStore> targetStores;
   private final Path directory;
 
-  RocksMigration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
+  Format1Migration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
     this.provider = provider;
     this.targetStores = targetStores;
     directory = provider.getConfig().directory();
   }
 
-  /** Copies one partition, if an old database has it, and leaves that database unchanged. */
-  void copyPartitionEarly(int groupId) {
-    try {
-      if (RocksFiles.containsDatabase(directory)) {
-        try (RocksDatabase source = provider.openDatabase(directory, RocksOptions.Mode.READ_ONLY)) {
-          if (source.getValue(Family.STATE, Format1Partition.getStateKey(groupId)) != null) {
-            copyPartition(source, groupId);
+  /** Returns whether any file of the old database remains. */
+  boolean hasFiles() {
+    return !listDatabaseFiles().isEmpty();
+  }
+
+  /** Changes nothing. Passes {@code progress} the share of the database that each step has read. */
+  void verifyStore(DoubleConsumer progress) {
+    if (RocksFiles.containsDatabase(directory)) {
+      try (var source = new LegacyDatabase(directory, false)) {
+        List<Integer> groupIds = listGroupIds(source);
+        for (int groupId : groupIds) {
+          LegacyPartition partition = LegacyPartition.openPartition(source, groupId);
+          if (partition != null) {
+            new Format1Converter(partition).verifyRows();
           }
+          progress.accept(1.0 / groupIds.size());
         }
       }
-    } catch (DamagedDataException damage) {
-      // migrateStore meets the same damage, and handles it.
     }
   }
 
-  /** Returns once no old database remains. */
-  void migrateStore() {
+  /** Returns once no old database remains. See {@link #verifyStore} for {@code progress}. */
+  void migrateStore(DoubleConsumer progress) {
     try {
       if (RocksFiles.containsDatabase(directory)) {
-        try (RocksDatabase source =
-            provider.openDatabase(directory, RocksOptions.Mode.NO_COMPACTION)) {
-          migratePartitions(source);
+        try (var source = new LegacyDatabase(directory, true)) {
+          migratePartitions(source, progress);
         }
       }
     } catch (DamagedDataException damage) {
@@ -88,31 +98,36 @@ final class RocksMigration {
         });
   }
 
-  private void migratePartitions(RocksDatabase source) {
-    List<Integer> groupIds = Format1Partition.listGroupIds(source);
-    LOGGER.info(
-        "Migrating {} partitions in {} to store format {}",
-        groupIds.size(),
-        directory,
-        RowKeys.FORMAT_VERSION);
-    if (!provider.isReplicated()) {
-      // Damage must stop the migration while the previous release can still open the only copy.
-      groupIds.forEach(groupId -> new Format1Partition(source, groupId).verifyRows());
-    }
+  private void migratePartitions(LegacyDatabase source, DoubleConsumer progress) {
+    List<Integer> groupIds = listGroupIds(source);
     int roundSize = Math.clamp(groupIds.size() / MIN_ROUND_COUNT, 1, MAX_PARTITIONS_PER_ROUND);
     for (int start = 0; start < groupIds.size(); start += roundSize) {
       List<Integer> round = groupIds.subList(start, Math.min(groupIds.size(), start + roundSize));
       RocksEngineProvider.runInParallel(round, groupId -> copyPartition(source, groupId));
-      removePartitions(source, round);
-      LOGGER.info("Migrated {} of {} partitions", start + round.size(), groupIds.size());
+      source.removePartitions(round);
+      progress.accept((double) round.size() / groupIds.size());
     }
   }
 
-  private void copyPartition(RocksDatabase source, int groupId) {
+  /** Returns the groups that have a state row, in ascending order. */
+  private static List<Integer> listGroupIds(LegacyDatabase source) {
+    return IntStream.range(0, GROUP_COUNT)
+        .filter(
+            groupId ->
+                source.getValue(LegacyFamily.STATE, new LegacyRowKeys(groupId).getStateKey())
+                    != null)
+        .boxed()
+        .toList();
+  }
+
+  private void copyPartition(LegacyDatabase source, int groupId) {
     PartitionStore store = targetStores.apply(groupId);
     store.clear();
     try {
-      new Format1Partition(source, groupId).copyRows(store);
+      LegacyPartition partition = LegacyPartition.openPartition(source, groupId);
+      if (partition != null) {
+        new Format1Converter(partition).copyRows(store);
+      }
     } catch (DamagedDataException damage) {
       if (!provider.isReplicated()) {
         throw damage;
@@ -126,25 +141,6 @@ final class RocksMigration {
     var flushed = new CompletableFuture<Boolean>();
     store.flush(() -> flushed.complete(true));
     flushed.join();
-  }
-
-  /** The batch also raises the format version, so release 0.1.0 refuses the incomplete database. */
-  private static void removePartitions(RocksDatabase source, List<Integer> groupIds) {
-    List<Mutation> deletions =
-        groupIds.stream()
-            .<Mutation>map(
-                groupId -> new Mutation.Delete(Family.STATE, Format1Partition.getStateKey(groupId)))
-            .toList();
-    try (WriteBatch batch = RocksRedoLog.encodeBatch(deletions).nativeBatch()) {
-      if (!source.tryWrite(batch)) {
-        throw new IllegalStateException("a database without compactions refused a write");
-      }
-    }
-    source.flushMemtables();
-    // Deleting files of STATE could revive an earlier version of a deleted state row.
-    for (Family family : EnumSet.complementOf(EnumSet.of(Family.STATE))) {
-      source.deleteFilesBefore(family, new RowKeys(groupIds.getLast()).getPartitionEnd());
-    }
   }
 
   private void quarantineFiles(Path quarantine) throws IOException {
