@@ -93,7 +93,8 @@ final class MetadataMigration {
         new EpochRecord(
             document.epoch(),
             document.sourceSite(),
-            0,
+            /* baseEpoch= */ Epochs.NONE,
+            /* startMillis= */ 0,
             /* forced= */ unratified,
             /* legacy= */ true,
             /* withdrawn= */ false);
@@ -121,7 +122,9 @@ final class MetadataMigration {
           new SiteMember(
               site.name(),
               site.removed() ? SiteMember.State.REMOVED : SiteMember.State.MEMBER,
-              new Version(Epochs.NONE, site.version()), /* confirmed= */ false, incarnation,
+              new Version(Epochs.NONE, site.version()),
+              /* confirmed= */ false,
+              incarnation,
               Epochs.NONE));
     }
     // The sites' lists may differ, and the source's must win.

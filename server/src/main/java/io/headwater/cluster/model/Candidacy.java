@@ -47,7 +47,7 @@ public record Candidacy(
   }
 
   public Candidacy {
-    Objects.requireNonNull(record, "record is required");
+    record = Objects.requireNonNull(record, "record is required").withBaseEpoch(baseEpoch);
     Objects.requireNonNull(kind, "kind is required");
     expectedSites = List.copyOf(expectedSites);
   }

@@ -8,6 +8,7 @@ import java.util.Objects;
  * What a site knows about one epoch. A flag that is set at any site spreads to all.
  *
  * @param sourceSite the candidate that has chosen {@code epoch}
+ * @param baseEpoch see {@link Candidacy#baseEpoch}; {@link Epochs#NONE} if unknown
  * @param startMillis on the clock of {@code sourceSite}, a time before the epoch's first write; 0
  *     if unknown
  * @param forced whether its history may lack changes that a sink has served
@@ -17,6 +18,7 @@ import java.util.Objects;
 public record EpochRecord(
     long epoch,
     String sourceSite,
+    long baseEpoch,
     long startMillis,
     boolean forced,
     boolean legacy,
@@ -28,7 +30,13 @@ public record EpochRecord(
   public static EpochRecord create(
       long epoch, String sourceSite, long startMillis, boolean forced) {
     return new EpochRecord(
-        epoch, sourceSite, startMillis, forced, /* legacy= */ false, /* withdrawn= */ false);
+        epoch,
+        sourceSite,
+        Epochs.NONE,
+        startMillis,
+        forced,
+        /* legacy= */ false,
+        /* withdrawn= */ false);
   }
 
   /** Until the epoch's own record arrives, its start is unknown, and so is whether it is forced. */
@@ -37,17 +45,33 @@ public record EpochRecord(
     return new SiteDirective.KnownEpoch(epoch, sourceSite, startMillis, forced || unproven);
   }
 
+  /** Returns whether this epoch was chosen without regard to the lower epoch of {@code other}. */
+  boolean skipsEpoch(EpochRecord other) {
+    return !legacy && baseEpoch < other.epoch && other.epoch < epoch;
+  }
+
+  EpochRecord withBaseEpoch(long value) {
+    return new EpochRecord(epoch, sourceSite, value, startMillis, forced, legacy, withdrawn);
+  }
+
   EpochRecord mergeWith(EpochRecord other) {
     return new EpochRecord(
         epoch,
         sourceSite,
+        Math.max(baseEpoch, other.baseEpoch),
         Math.max(startMillis, other.startMillis),
         forced || other.forced,
         legacy || other.legacy,
         withdrawn || other.withdrawn);
   }
 
+  EpochRecord markForced() {
+    return new EpochRecord(
+        epoch, sourceSite, baseEpoch, startMillis, /* forced= */ true, legacy, withdrawn);
+  }
+
   EpochRecord markWithdrawn() {
-    return new EpochRecord(epoch, sourceSite, startMillis, forced, legacy, /* withdrawn= */ true);
+    return new EpochRecord(
+        epoch, sourceSite, baseEpoch, startMillis, forced, legacy, /* withdrawn= */ true);
   }
 }

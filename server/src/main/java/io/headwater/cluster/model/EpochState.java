@@ -1,6 +1,8 @@
 package io.headwater.cluster.model;
 
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.SiteDirective;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -89,6 +91,21 @@ public record EpochState(
   /** Returns the known epochs that are not withdrawn, in ascending order. */
   public List<EpochRecord> listActiveEpochs() {
     return knownEpochs.stream().filter(record -> !record.withdrawn()).toList();
+  }
+
+  /**
+   * Returns {@link #listActiveEpochs} for the partitions. An epoch that skips another counts as
+   * forced: its source may have had separate members, and writes that no sink of the other has.
+   */
+  List<SiteDirective.KnownEpoch> listDirectiveEpochs() {
+    List<EpochRecord> records = listActiveEpochs();
+    List<SiteDirective.KnownEpoch> result = new ArrayList<>();
+    for (int index = 0; index < records.size(); index++) {
+      EpochRecord record = records.get(index);
+      boolean skips = index > 0 && record.skipsEpoch(records.get(index - 1));
+      result.add((skips ? record.markForced() : record).toKnownEpoch());
+    }
+    return List.copyOf(result);
   }
 
   /** Returns the last of {@link #listActiveEpochs}, or null if there is none. */

@@ -139,8 +139,10 @@ public record SiteMetadata(
                         site.name(),
                         site.paused(),
                         site.getResetId(epoch()),
-                        membership.isCommittedMember(site.name()), /* joining= */ !membership.isConfirmedMember(site.name()))) .toList(),
-        epochs.listActiveEpochs().stream().map(EpochRecord::toKnownEpoch).toList());
+                        membership.isCommittedMember(site.name()),
+                        /* joining= */ !membership.isConfirmedMember(site.name())))
+            .toList(),
+        epochs.listDirectiveEpochs());
   }
 
   /** Omits removed sites, except the source: it may have been promoted during its removal. */

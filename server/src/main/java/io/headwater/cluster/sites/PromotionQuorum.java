@@ -122,10 +122,15 @@ public final class PromotionQuorum {
    * Returns {@code forkMembership} with an incarnation for each member that it takes for new, but
    * that may have served reads. If the epoch is {@code forced}, only a missing site may know of a
    * member's admission. If no site has kept any membership, those that answer count as new.
+   *
+   * <p>A majority that has accepted the candidate also undoes a removal that it has heard of since.
    */
   SiteMembership recordVoters(SiteMembership forkMembership, boolean forced) {
-    SiteMembership result = forkMembership;
-    for (SiteMember site : forkMembership.sites()) {
+    SiteMembership result =
+        membership.isMember(candidate) && hasMajority()
+            ? forkMembership.changeState(candidate, SiteMember.State.MEMBER)
+            : forkMembership;
+    for (SiteMember site : result.sites()) {
       if (site.incarnation() != SiteMember.NO_INCARNATION || site.name().equals(candidate)) {
         continue;
       }

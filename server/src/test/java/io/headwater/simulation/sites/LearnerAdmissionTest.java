@@ -293,6 +293,32 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void candidateThatIsRemovedAfterTheAnswersOfItsMajorityStaysAMember() {
+    Deployment deployment = sites.deployment;
+    deployment.setLatency(sites.siteB, sites.siteA, 400);
+    deployment.setLatency(sites.siteC, sites.siteA, 400);
+    // The drain fails, so the source is not the first to promise.
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.writeKey(sites.siteA, key);
+    sites.runForSeconds(5);
+    var promotion = deployment.operator.forcePromotion(sites.siteB, 1);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    sites.runForSeconds(0.15);
+    // The candidate waits for the answer of site-a, and meanwhile hears of its own removal.
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.requireResult(promotion);
+    sites.deliverAllMessages();
+    sites.isolateSite(sites.siteA);
+
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ true);
+
+    // This needs a majority for the previous change.
+    sites.removeSink(sites.siteB, sites.siteC, /* force= */ false);
+
+    assertThat(sites.getStatus(sites.siteB).sinks()).isEmpty();
+  }
+
+  @Test
   void readdedSiteIsNoMemberUntilTheOtherOfTwoSitesHasStoredThat() {
     sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
     sites.runForSeconds(1);

@@ -238,6 +238,27 @@ final class UnknownProgressTest {
     assertThat(sites.getStatus(sites.siteA).upstream().completeThrough()).isBefore(writeTime);
   }
 
+  @Test
+  void lagIsUnknownOnceASinkFollowsTheSourceOfASeparateBranch() {
+    var sites = ScriptedSites.startSites(1);
+    sites.splitSites(sites.siteA);
+    sites.runForSeconds(5);
+    sites.promoteSite(sites.siteB, 0);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ true);
+    Instant writeTime = sites.getWallTime(sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.dropMessages(sites.siteC, SourceMessage.class);
+
+    // A source without other members raises its epoch with a majority.
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ true);
+    sites.waitUntilEpochEntered(sites.siteC, 3);
+
+    assertThat(sites.getStatus(sites.siteC).upstream().completeThrough()).isBefore(writeTime);
+  }
+
   private static void writeKeys(ScriptedSites sites, Site source, int keyCount) {
     for (int index = 0; index < keyCount; index++) {
       sites.writeKey(source, sites.getKey(index));
