@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.headwater.admin.AdminServer;
 import io.headwater.cluster.model.Json;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.runtime.Release;
+import io.headwater.storage.migration.MigrationProgress;
 import io.headwater.transport.LoopbackAddresses;
 import io.headwater.wal.MappedHighWaterMark;
 import java.io.File;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +74,25 @@ class NodeTest {
     startNode("a-1");
     assertThat(Json.MAPPER.readTree(identityFile).required("format_version").asInt())
         .isGreaterThan(3);
+  }
+
+  @Test
+  void adminPortReportsAMigration() throws IOException {
+    try (var server = new AdminServer(createConfig("a-1", UnaryOperator.identity()), null)) {
+      var nanoTime = new AtomicLong();
+      var progress = new MigrationProgress(400 << 20, false, nanoTime::get);
+      server.serveMigration(progress::formatProgress);
+      progress.addReadBytes(100 << 20);
+      nanoTime.set(Duration.ofMinutes(2).toNanos());
+
+      assertThat(sendHttp("GET /healthz", "Host: localhost", "")).startsWith("HTTP/1.1 200");
+      assertThat(sendHttp("GET /readyz", "Host: localhost", ""))
+          .startsWith("HTTP/1.1 503")
+          .endsWith("{\"error\":\"migrating\"}");
+      assertThat(sendHttp("GET /v1/status", "Host: localhost", ""))
+          .startsWith("HTTP/1.1 503")
+          .contains("migrating the store to format 3: 25% of 400 MiB, about 6 min left");
+    }
   }
 
   @Test
@@ -304,11 +326,14 @@ class NodeTest {
   }
 
   private Node startNode(String name, UnaryOperator<String> configEditor) {
+    nodes.add(Node.start(createConfig(name, configEditor), UnaryOperator.identity()));
+    return nodes.getLast();
+  }
+
+  private NodeConfig createConfig(String name, UnaryOperator<String> configEditor) {
     String text =
         new TestConfigs(List.of("a"), nodeCount, 4, this::getAddress).formatConfig("a", name);
-    NodeConfig config = NodeConfig.parse(configEditor.apply(text), directory.resolve("node.toml"));
-    nodes.add(Node.start(config, UnaryOperator.identity()));
-    return nodes.getLast();
+    return NodeConfig.parse(configEditor.apply(text), directory.resolve("node.toml"));
   }
 
   private String sendCommand(String command) throws IOException {

@@ -10,29 +10,28 @@ import io.headwater.local.LocalNode;
 import io.headwater.runtime.Release;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Follows docs/upgrade.md under load, with one current sink and one in the middle of a repair. It
- * needs an installation of 0.1.0, so it runs only by the command on that page.
+ * needs an earlier release, so it runs only by the command on that page.
  */
 class UpgradeCheck {
   private static final List<String> SITES = List.of(SOURCE, "site-b", "site-c");
   private static final String REFUSAL = "incompatible releases";
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
+  private final PreviousRelease previous = new PreviousRelease(deployment);
   private ExpectedData data;
   private WriteLoad load;
 
   @BeforeEach
   void startPreviousRelease() throws Exception {
-    runPreviousLocal(
+    previous.runLocal(
         "up",
         "--base-port=" + deployment.reservePorts(3, 3),
         "--set=node.memory=768MiB",
@@ -42,18 +41,18 @@ class UpgradeCheck {
     data.writeKeys(keys, 1000);
     deployment.assertConvergence(data);
 
-    runPreviousLocal("link", "cut", "--site=site-c");
+    previous.runLocal("link", "cut", "--site=site-c");
     data.deleteKeys(keys.subList(0, 3000));
     data.writeKeys(keys.subList(3000, 23_000), 1000);
     awaitCondition()
         .until(() -> deployment.getSinkStatus("site-b").path("pending_writes").asInt(-1) == 0);
     Map<String, String> sample = deployment.getClient(SOURCE).readValues(keys.subList(3000, 3500));
-    runPreviousLocal("link", "set", "--link-mbps=5");
-    runPreviousLocal("link", "heal");
+    previous.runLocal("link", "set", "--link-mbps=5");
+    previous.runLocal("link", "heal");
     awaitCondition()
         .until(() -> getRepairedFraction(sample), fraction -> fraction > 0.1 && fraction < 0.6);
-    runPreviousLocal("link", "cut", "--site=site-c");
-    runPreviousLocal("link", "set", "--link-mbps=1000");
+    previous.runLocal("link", "cut", "--site=site-c");
+    previous.runLocal("link", "set", "--link-mbps=1000");
     load =
         deployment.registerResource(
             new WriteLoad(
@@ -66,7 +65,7 @@ class UpgradeCheck {
 
   @Test
   void upgradesAllSitesAtOnce() throws Exception {
-    runPreviousLocal("down");
+    previous.runLocal("down");
     deployment.runLocal("up");
 
     assertNoWriteIsLost();
@@ -150,18 +149,5 @@ class UpgradeCheck {
                     .limit(nodeCount)
                     .allMatch(node -> node.pid() == null));
     deployment.runOnSite("start", site);
-  }
-
-  private void runPreviousLocal(String... arguments) throws Exception {
-    String launcher = System.getProperty("previous.launcher");
-    assertThat(launcher).as("-Dprevious.launcher, the path of bin/headwater of 0.1.0").isNotNull();
-    new ExternalProgram(Path.of(launcher), deployment.getScratchDirectory())
-        .runProgram(
-            Stream.of(
-                    List.of("local"),
-                    List.of(arguments),
-                    List.of("--dir=" + deployment.getLocalDeployment().getDirectory()))
-                .flatMap(List::stream)
-                .toArray(String[]::new));
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.storage.migration;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.storage.Section;
@@ -30,7 +31,9 @@ public record LegacyRowKeys(int partition) {
 
   /** Returns {@code suffix} with an encoded key in place of the plain key at {@code keyOffset}. */
   static byte[] encodeTrailingKey(byte[] suffix, int keyOffset) {
-    Key key = new Key(Arrays.copyOfRange(suffix, keyOffset, suffix.length));
+    var reader = new ByteReader(suffix);
+    reader.skipBytes(keyOffset);
+    Key key = new Key(reader.readBytes(reader.getRemaining()));
     var writer = new ByteWriter(keyOffset + key.getEncodedLength());
     return key.writeEncoding(writer.writeBytes(suffix, 0, keyOffset)).getBuffer();
   }

@@ -1,41 +1,48 @@
 package io.headwater.storage.migration;
 
 import io.headwater.storage.RowKeys;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
-/** How much of a store's old files a migration has read. Thread-safe. */
+/** How much of a store's old files the current pass of a migration has read. Thread-safe. */
 public final class MigrationProgress {
   private final long totalBytes;
   private final LongSupplier nanoClock;
-  private final long startNanos;
-  private final LongAdder readBytes = new LongAdder();
+  private boolean verifying;
+  private long startNanos;
+  private long readBytes;
 
-  /** {@code totalBytes} counts a file twice if it is verified before it is converted. */
-  public MigrationProgress(long totalBytes, LongSupplier nanoClock) {
+  /** Starts the first pass; see {@link #beginPass}. */
+  public MigrationProgress(long totalBytes, boolean verifying, LongSupplier nanoClock) {
     this.totalBytes = Math.max(1, totalBytes);
     this.nanoClock = nanoClock;
-    startNanos = nanoClock.getAsLong();
+    beginPass(verifying);
   }
 
-  public void addReadBytes(long byteCount) {
-    readBytes.add(byteCount);
+  /** A pass that is only {@code verifying} is much faster, so each has its own estimate. */
+  public synchronized void beginPass(boolean verifying) {
+    this.verifying = verifying;
+    startNanos = nanoClock.getAsLong();
+    readBytes = 0;
+  }
+
+  public synchronized void addReadBytes(long byteCount) {
+    readBytes = Math.min(totalBytes, readBytes + byteCount);
   }
 
   /** Returns the share that is done and, once there is one, an estimate of the remaining time. */
-  public String formatProgress() {
-    long doneBytes = Math.min(totalBytes, readBytes.sum());
+  public synchronized String formatProgress() {
     String text =
-        "migrating the store to format %d: %d%% of %d MiB read"
+        "%smigrating the store to format %d: %d%% of %d MiB"
             .formatted(
+                verifying ? "verifying before " : "",
                 RowKeys.FORMAT_VERSION,
-                100 * doneBytes / totalBytes,
+                100 * readBytes / totalBytes,
                 Math.ceilDiv(totalBytes, 1 << 20));
-    if (doneBytes == 0) {
+    if (readBytes == 0) {
       return text;
     }
     double elapsedSeconds = (nanoClock.getAsLong() - startNanos) / 1e9;
-    long remainingSeconds = Math.round(elapsedSeconds * (totalBytes - doneBytes) / doneBytes);
+    long remainingSeconds = Math.round(elapsedSeconds * (totalBytes - readBytes) / readBytes);
     return text
         + (remainingSeconds < 120
             ? ", about %d s left".formatted(remainingSeconds)

@@ -129,7 +129,7 @@ final class StoreMigration {
     long startNanos = System.nanoTime();
     var progress =
         new MigrationProgress(
-            provider.isReplicated() ? totalBytes : 2 * totalBytes, System::nanoTime);
+            totalBytes, !provider.isReplicated(), System::nanoTime);
     DoubleConsumer format1Progress = share -> progress.addReadBytes((long) (share * format1Bytes));
     host.onMigrationStarted(progress);
     var threads = Thread.ofPlatform().name("storage-migration-", 0).daemon().factory();
@@ -152,6 +152,7 @@ final class StoreMigration {
         }
       }
       host.excludeEarlierReleases();
+      progress.beginPass(false);
       visitDatabases(concurrency, old -> migrateDatabase(old, executor, progress));
       format1.migrateStore(format1Progress);
     }
