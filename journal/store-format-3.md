@@ -1,6 +1,6 @@
 # Store format 3
 
-**Status: designed, not built.** One migration serves paged collections, partition splits, followers that read nothing, small
+**Status: built, except for the range reads of section 2 and the splits of section 3.** Those need no further migration. One format serves paged collections, partition splits, followers that read nothing, small
 compactions, the index of recent changes and rolling upgrades. Classes are relative to `io.headwater`.
 
 | Problem in format 2 | Decision |
@@ -37,13 +37,13 @@ RECORDS   the base record, as today
 
 - The first byte repeats the hash's top six bits, because RocksDB can cut files only at whole bytes of a prefix.
 - The key hash is today's, and excludes the suffix. So a key's sub-rows directly follow it, in its leaf and slot group.
-- `KeyMetadata` gains flag bit 4, *paged*, which is derived from the record's type as the expiry time is from its header.
+- Flag bit 4 of `KeyMetadata` is reserved for *paged*, which will be derived from the record's type as the expiry time is from its header.
 - The *base identifier* is the low 32 bits of the hash that the key had when its base was written.
 - The record hash of a top-level key is unchanged. That of a sub-row takes the encoded key instead, and seed 1 in its outer hash.
 
-`record.Key` gains `getSuffix()`, `getOwner()`, `withSuffix(bytes)` and `getLookupHash()`. It compares as its row key does, which differs from today only
+`record.Key` gains `getSuffix()`, `withSuffix(bytes)` and `getLookupHash()`. It compares as its row key does, which differs from today only
 between keys with equal hashes. `getLookupHash()` mixes in the suffix; caches, `HashIndex` and sketches must use it, or all pages of a key collide.
-`Change` and the link's statements announce a suffix with a new flag, so stored queue rows stay valid.
+`Change` announces a suffix with a new flag, so stored queue rows stay valid.
 
 ### `STATE`
 
@@ -51,7 +51,7 @@ A row key is `section (1) | suffix`. A `Table` declares its section number; the 
 
 | Section | Suffix | In a split |
 |---|---|---|
-| 0, state | None. The value gains the partition's range, and per owned group its tombstone bytes and index link. | Rewritten |
+| 0, state | None. The value gains the partition's group range, and each owned group's tombstone bytes. | Rewritten |
 | 1 and 2, hash tree | As today. A leaf gains a count of sub-rows; its key count excludes them. | Foreign leaves are cleared |
 | 3, tombstones | Version (16), encoded key | Foreign rows are skipped, and deleted in the background |
 | 4, expiry | Time (8), encoded key | The same |
@@ -70,7 +70,7 @@ A row key is `section (1) | suffix`. A `Table` declares its section number; the 
 | 2 | 333 | 2.8 ms | 22 | 189 |
 
 Two were rejected: queue rows would stay in tiered runs long after their deletion. 128 replicas then need 52 MiB and about 4,600 descriptors
-while they are small. `HashTree` also allocates only the groups that its partition owns, at 3.5 KiB each.
+while they are small.
 
 ## 2. Sub-rows and range reads
 
@@ -247,49 +247,15 @@ It is an integer in the site's metadata, and 1 in the first release with this fo
 
 ## 9. Migration
 
-Records, versions, hashes and leaves are unchanged, so sites migrate independently and resend nothing. `identity.json` first gets version 4, which excludes older releases.
+See [the migration](store-migration.md). The format has store 3, identity 4, log entry 4, backup 3 and partition snapshot 3.
 
-**Store 2.** Two partitions migrate at a time, on all cores:
+## 10. What remains
 
-1. Open the current generation read-only, with its five families. Build the new one in the temporary directory of `RocksDirectory.createGeneration`.
-2. For each slot group, read `METADATA` and `RECORDS` together. Apply each patch and verify the hash. Write the **current record as the base**, and the row without a patch, through
-   `SstFileWriter`. Rows with equal hashes are sorted in memory. That establishes the invariant of section 4, even if the replicas are at different indexes.
-3. Compare the recomputed leaves with the stored tree. Ingest the files into the last level, or those of a small partition into level 0.
-4. Copy the other families into `STATE` with new row keys and checksums, without `CHANGE_INDEX`. Table values stay, and so do the tables that a leader still converts. Write the state and format rows, and flush.
-5. `createGeneration` renames it durably. **That commits it**, because the highest generation is current. Then delete the old generation.
+Each item only adds bytes that no existing row has, so `cluster_version` can introduce it.
 
-A crash repeats at most those two partitions. Damage is handled as for format 1: a replicated partition is set aside and refilled; otherwise all partitions are verified before any is changed. The node first checks
-for free space of 1.2 times its two largest partitions plus `min_free_bytes`, and names the amount if it lacks that. It logs the share of bytes done and the remaining time every 10 s. The admin port opens before the store, and
-reports the same as the state `migrating`, while `/healthz` is 200 and `/readyz` 503.
+| Part | Settled and stored | Still to build |
+|---|---|---|
+| Paged collections | The suffix in row keys, indexes, undo rows, `Change` and transfers; its record hash; the leaf's count of sub-rows. `StoreModelTest` stores sub-rows. | Flag bit 4 of `KeyMetadata`; a suffix on the link; `Key.getOwner`; section 2. `KeyChangeLog` chains a key's sub-rows under one hash until it has its sorted map. |
+| Splits | The slot group as the first byte; the state row's group range and tombstone bytes per group | Section 3, with `PartitionMap`. Its version 1 is `Slots.getPartition`, and is what an absent map means, so nothing stores it yet. `StateRow` refuses a range below 64 groups. |
 
-**Store 1** keeps its migration, which writes through ordinary batches and so produces format 3 directly. **Backups of format 2** hold files of store 2: `RocksRestoreArea` runs steps 1 to 5 on its copy before it verifies it.
-Backups of format 1 are loaded through batches. No backup is changed; the first one after the upgrade copies every file again.
-
-| Copying 200,000 profiles, with their hashes | CPU µs per key |
-|---|--:|
-| Write batches, with their compactions | 69 |
-| **`SstFileWriter` and ingestion** | 30 |
-
-Extrapolated to 750 GB of values in 250 million keys, with an estimated 5 µs for the metadata: 2.4 CPU hours, or **10 minutes on 16 cores**. It reads up to 460 GB and writes about 330, which takes **26 minutes at 500 MB/s**.
-It needs about **35 GB** of free space. All nodes of a site migrate at once.
-
-Rejected: keeping the old row keys, with the prefix as a constant of each database. Nothing would be rewritten, but sub-rows would need a second key layout for ever, files could not be cut by group, and replicas would keep different bases.
-
-## 10. Build order
-
-Part A lands first, and is small. B to G are independent of each other. H and I need the parts named.
-
-| Part | Work | Files | Done when |
-|---|---|---|---|
-| A | Row keys, three families, sections, `Key` suffix, `PartitionMap` with version 1; move the old readers to `storage.migration` | `record/{Key,KeyMetadata,RecordHash,PartitionMap}`, `storage/{RowKeys,Family,Table,MetadataRow,StateRow}`, `HashTree`, `RocksOptions`, `RocksRedoLog` | `StoreModelTest` passes; a property test shows that row order equals `Key` order |
-| B | Migration and progress | `storage/migration`, `RocksDirectory`, `RocksRestoreArea`, `DataDirectory`, `Node`, `AdminServer` | All fixtures open and restore, with a crash after each step |
-| C | Blind followers | `LogEntry`, `Change`, `ChangeResolver`, `Prefetcher`, `KeyChangeLog`, `KeyChange`, `KeyRows`, `CheckpointWriter`, `CacheShard`, `Difference*` | A follower's engine counts no read for uniform writes; the simulation compares bases, and detects an injected wrong one |
-| D | Compaction | New `CompactionPicker` and `CompactionScheduler`; `RocksDatabase`, `RocksEngine`, `CompactionPools`, `CompactionBacklog` | A seeded test of the picker never runs out of levels; the preload of bug 511 peaks below 9 GB |
-| E | Flushes in turn; needs no A | `CheckpointScheduler`, `Checkpointer`, `LogCompactor`, `MachineDriver` | No two replicas of a partition flush together |
-| F | Recent changes | New `storage/RecentChanges`; one call in `CheckpointWriter`; `ChangedKeyListing`, `ChangeIndex` | Listings cover a model's differences through repairs, rollbacks and epochs |
-| G | `cluster_version`; needs no A | `cluster/metadata`, `PeerHandshake`, `LinkProtocol`, `StoreHeader` | Two builds run together, and one goes back |
-| H | Range reads, `RowRange`, then paged collections; after C | `Keyspace` and the layers of section 2, `Scrubber`, `KeyExpirer`, `replication/fullsync`, `link/compression`, `command` | Differential tests against Valkey |
-| I | Splits; after D and G | The users of `Slots.getPartition`, `Replica`, `RaftHost`, `SlotGroupMap`, `Coverage`, `ClusterLayout`, `Manifest` | A split under load, with a lost source in its middle |
-
-A to D must be in one release. It has store 3, identity 4, backup 3 and partition snapshot 3. The new takeover already raises the log entry to 4, the partition header to 3
-and the wire formats; extend those versions if they are still unreleased.
+The state row has no slot range, because a split never changes it.
