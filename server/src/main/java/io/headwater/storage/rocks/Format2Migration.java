@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -38,7 +39,7 @@ final class Format2Migration {
   private final long sourceBytes;
   private final Executor executor;
   private final LongConsumer progress;
-  private final AtomicReference<RuntimeException> firstFailure = new AtomicReference<>();
+  private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
 
   /**
    * @param executor converts the keys; the caller's thread must not be one of its threads

@@ -127,9 +127,7 @@ final class StoreMigration {
     long format1Bytes = RocksFiles.measureDataFiles(directory);
     long totalBytes = format1Bytes + sumLargestDatabases(databases.size());
     long startNanos = System.nanoTime();
-    var progress =
-        new MigrationProgress(
-            totalBytes, !provider.isReplicated(), System::nanoTime);
+    var progress = new MigrationProgress(totalBytes, !provider.isReplicated(), System::nanoTime);
     DoubleConsumer format1Progress = share -> progress.addReadBytes((long) (share * format1Bytes));
     host.onMigrationStarted(progress);
     var threads = Thread.ofPlatform().name("storage-migration-", 0).daemon().factory();
