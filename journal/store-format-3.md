@@ -203,28 +203,7 @@ passes `i / n + r / R`, modulo 1, where r is the node's rank among the partition
 
 ## 7. Recent changes
 
-Each checkpoint writes one *chunk* per changed slot group, in its own batch. The log carries nothing for it. A chunk ends at 64 KiB, and further ones take the next number.
-
-```
-link   varint number of the group's previous chunk, or 0 | its highest stamp (Version)
-chunk  link | varint time in ms | list of (stamp, relative to the link's epoch | sized encoded key) | checksum (4)
-```
-
-A change's *stamp* is the highest of its version, the position in its entry and the group's previous stamp. Stamps therefore ascend across epochs, also when a repair or a rollback stores an older version or
-removes a row. A chunk names each key once, with its last stamp. Purges of tombstones are omitted. The state row has each group's newest link.
-
-```java
-/** Returns the keys that this replica has changed with a stamp above position, or null if a chunk is trimmed. */
-@Nullable KeyCursor listChangedKeys(int slotGroup, Version position);
-```
-
-It reads the write buffer of its snapshot, and then follows links while their stamp exceeds `position`. A migration, a restore, a difference transfer and a group's first fill reset the link to number 0 with
-the group's position. One range deletion trims chunks that are older than an hour and that no lagging sink or feed consumer needs, and any beyond 64 bytes per stored key, or 16 MiB if that is more.
-
-- **Fullsync and a promotion's catch-up** list from it at any site, and scan only after null. With diverged lineages, both sides list from their common fork. It stays a hint; hashes decide. `ChangeIndex` and its table are deleted.
-- **The change feed** has a cursor of one history position per group, which survives splits and leader changes. It emits the listed keys from one published snapshot, so transactions are whole. The list is exact unless the replica
-  skipped over the cursor's position in a repair, where a key can have been created and deleted unseen. So a chunk also records each published repair, as an entry with an empty encoded key, and the position at which it began. A cursor
-  strictly inside a repair, or below the retained chunks, gets the whole group after a resynchronization event.
+Each checkpoint writes one *chunk* per changed slot group, in its own batch. [recent-changes.md](recent-changes.md) has the design as built, and what the change feed can rely on.
 
 The spike kept 20 minutes of a target partition. Cells are for 23,000 active keys; uniform writers.
 

@@ -2,8 +2,6 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.storage.PartitionSnapshot;
-import io.headwater.storage.PartitionStore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,13 +90,33 @@ final class ChangedKeyListingTest {
     requireNoScan();
   }
 
+  @Test
+  void scansIfTheIndexIsTrimmed() {
+    sites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 206));
+    sites.deployment.storeDecorator = ObservedStores::trimRecentChanges;
+    sites.startNodes();
+    writeKeys(sites.siteA, 0, 30);
+    sites.runForSeconds(5);
+    sites.isolateSite(sites.siteA);
+    writeKeys(sites.siteA, 20, 40);
+    sites.promoteSite(sites.siteB, 0);
+    writeKeys(sites.siteB, 0, 10);
+
+    sites.deployment.reconnectSite(sites.siteA);
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+
+    assertThat(sites.listLostWrites(sites.siteA)).hasSize(20);
+    sites.checkConvergence();
+  }
+
   private void startSites(int nodeCount) {
     sites =
         new ScriptedSites(
             1,
             RunParameters.createDefault(nodeCount, 1, 206)
                 .withBounds(1024, RunParameters.LARGE_BOUND));
-    sites.deployment.storeDecorator = this::observeStore;
+    sites.deployment.storeDecorator =
+        store -> ObservedStores.decorateSnapshots(store, _ -> this::countScan);
     sites.startNodes();
     writeKeys(sites.siteA, 0, 150);
     sites.runForSeconds(5);
@@ -118,18 +136,6 @@ final class ChangedKeyListingTest {
   private void requireNoScan() {
     assertThat(scanCount).isZero();
     sites.checkConvergence();
-  }
-
-  private PartitionStore observeStore(PartitionStore store) {
-    return ObservedStores.decorate(
-        PartitionStore.class,
-        store,
-        (_, _, proceed) -> {
-          Object result = proceed.get();
-          return result instanceof PartitionSnapshot snapshot
-              ? ObservedStores.decorate(PartitionSnapshot.class, snapshot, this::countScan)
-              : result;
-        });
   }
 
   private Object countScan(String methodName, Object[] arguments, Supplier<Object> proceed) {

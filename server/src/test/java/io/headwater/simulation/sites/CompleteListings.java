@@ -19,28 +19,20 @@ final class CompleteListings {
 
   /** Returns {@code store} with snapshots that check each of their listings. */
   static PartitionStore observeStore(PartitionStore store, RunLog log) {
-    return ObservedStores.decorate(
-        PartitionStore.class,
+    return ObservedStores.decorateSnapshots(
         store,
-        (_, _, proceed) -> {
-          Object result = proceed.get();
-          return result instanceof PartitionSnapshot snapshot
-              ? observeSnapshot(snapshot, log)
-              : result;
-        });
-  }
-
-  private static PartitionSnapshot observeSnapshot(PartitionSnapshot snapshot, RunLog log) {
-    return ObservedStores.decorate(
-        PartitionSnapshot.class,
-        snapshot,
-        (methodName, arguments, proceed) -> {
-          if (methodName.equals("scanChangedKeys")) {
-            checkListing(
-                snapshot, (int) arguments[0], (Version) arguments[1], (Version) arguments[2], log);
-          }
-          return proceed.get();
-        });
+        snapshot ->
+            (methodName, arguments, proceed) -> {
+              if (methodName.equals("scanChangedKeys")) {
+                checkListing(
+                    snapshot,
+                    (int) arguments[0],
+                    (Version) arguments[1],
+                    (Version) arguments[2],
+                    log);
+              }
+              return proceed.get();
+            });
   }
 
   private static void checkListing(

@@ -6,6 +6,8 @@ import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import io.headwater.storage.PartitionStore;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,9 +81,11 @@ final class ConsecutiveTakeoverTest {
     assertThat(sites.readKey(sites.siteC, sites.getAccount(0))).isEqualTo(transfer);
   }
 
-  @Test
-  void refusesAKeyWithAPurgedDeleteAndAnOlderTombstone() {
-    startSitesWithFewTombstones();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAKeyWithAPurgedDeleteAndAnOlderTombstone(boolean indexTrimmed) {
+    startSitesWithFewTombstones(
+        indexTrimmed ? ObservedStores::trimRecentChanges : UnaryOperator.identity());
     transferBalance();
     // Site B keeps this tombstone, because site C never confirms it.
     sites.deployment.packets.filter =
@@ -94,7 +98,7 @@ final class ConsecutiveTakeoverTest {
     sites.isolateAllSites();
     mergeAccounts(sites.siteA, 1, 0);
     overflowTombstones();
-    // A new epoch has no change index, so fullsync does not mention the deleted key.
+    // Without the index of recent changes, fullsync does not mention the deleted key.
     promoteIsolatedSite(sites.siteA, 1);
     rejoinSite(sites.siteB, sites.siteA);
 
@@ -208,10 +212,17 @@ final class ConsecutiveTakeoverTest {
   }
 
   private void startSitesWithFewTombstones() {
+    startSitesWithFewTombstones(UnaryOperator.identity());
+  }
+
+  private void startSitesWithFewTombstones(UnaryOperator<PartitionStore> storeDecorator) {
     sites =
-        ScriptedSites.startSites(
+        new ScriptedSites(
+            1,
             RunParameters.createDefault(1, 1, KeyLayout.PERIOD)
                 .withBounds(RunParameters.LARGE_BOUND, 256));
+    sites.deployment.storeDecorator = storeDecorator;
+    sites.startNodes();
   }
 
   /** Makes site A and its connected sinks purge their earlier tombstones, and leaves no new one. */

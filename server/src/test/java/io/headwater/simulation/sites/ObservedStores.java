@@ -6,6 +6,7 @@ import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.NodeStore;
+import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.Table;
@@ -15,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Decorates a node's store, so that {@link CommitHistory} sees every batch that it applies. */
@@ -76,6 +78,32 @@ final class ObservedStores {
     var _ = reader.readVarint();
     return Optional.ofNullable(
         reader.readNullable(input -> Json.decodeValue(input.readSizedBytes(), SiteMetadata.class)));
+  }
+
+  /**
+   * Returns {@code store} with snapshots that each have an interceptor from {@code
+   * interceptorFactory}.
+   */
+  static PartitionStore decorateSnapshots(
+      PartitionStore store, Function<PartitionSnapshot, Interceptor> interceptorFactory) {
+    return decorate(
+        PartitionStore.class,
+        store,
+        (_, _, proceed) -> {
+          Object result = proceed.get();
+          return result instanceof PartitionSnapshot snapshot
+              ? decorate(PartitionSnapshot.class, snapshot, interceptorFactory.apply(snapshot))
+              : result;
+        });
+  }
+
+  /** Returns {@code store} as if its index of recent changes were always trimmed. */
+  static PartitionStore trimRecentChanges(PartitionStore store) {
+    return decorateSnapshots(
+        store,
+        _ ->
+            (methodName, _, proceed) ->
+                methodName.equals("scanChangedKeys") ? false : proceed.get());
   }
 
   /** Returns a {@code type} whose calls {@code interceptor} may pass on to {@code target}. */
