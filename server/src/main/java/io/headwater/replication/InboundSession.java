@@ -122,7 +122,7 @@ final class InboundSession implements InboundPipeline.Handler {
       case SourceMessage.Stream stream -> {
         if (handshake.isStarted()) {
           groups.finishRejoining();
- handshake.finishJoining();
+          handshake.finishJoining();
         }
         return streamReceiver.evaluateStream(stream, statements);
       }

@@ -44,7 +44,7 @@ final class OutboundSession {
   private final SinkTracker sink;
   private final SendWindow window;
   private final long resetId;
- private final boolean joining;
+  private final boolean joining;
   private final long connectionNumber;
   private final long openNanos;
   private final StreamLiveness liveness;
@@ -64,7 +64,7 @@ final class OutboundSession {
     this.context = context;
     this.sink = sink;
     this.resetId = resetId;
- this.joining = sink.isJoining();
+    this.joining = sink.isJoining();
     this.window =
         new SendWindow(
             context,

@@ -154,7 +154,10 @@ final class SinkTracker {
     long pendingResetId = getPendingResetId();
     OutboundSession session = findSession();
     if (session != null
-        && (!enabled || session.isLinkReplaced() || pendingResetId > session.getResetId() || session.isJoining() != isJoining())) {
+        && (!enabled
+            || session.isLinkReplaced()
+            || pendingResetId > session.getResetId()
+            || session.isJoining() != isJoining())) {
       closeSession();
       nextOpenNanos = context.getNanoTime();
       openTimeout = FIRST_OPEN_TIMEOUT;

@@ -97,7 +97,8 @@ final class MetadataMigration {
             /* startMillis= */ 0,
             /* forced= */ unratified,
             /* legacy= */ true,
-            /* withdrawn= */ false);
+            /* withdrawn= */ false,
+            /* orphaned= */ false);
     return new EpochState(
         document.epoch(),
         document.sourceSite(),

@@ -14,6 +14,8 @@ import java.util.Objects;
  * @param forced whether its history may lack changes that a sink has served
  * @param legacy whether a release without epoch levels has chosen it
  * @param withdrawn whether its candidate will never fork it
+ * @param orphaned at its candidate, whether the disks on which it may have been forked are lost.
+ *     Only this flag does not spread.
  */
 public record EpochRecord(
     long epoch,
@@ -22,7 +24,8 @@ public record EpochRecord(
     long startMillis,
     boolean forced,
     boolean legacy,
-    boolean withdrawn) {
+    boolean withdrawn,
+    boolean orphaned) {
   public EpochRecord {
     Objects.requireNonNull(sourceSite, "source_site is required");
   }
@@ -36,13 +39,15 @@ public record EpochRecord(
         startMillis,
         forced,
         /* legacy= */ false,
-        /* withdrawn= */ false);
+        /* withdrawn= */ false,
+        /* orphaned= */ false);
   }
 
   /** Until the epoch's own record arrives, its start is unknown, and so is whether it is forced. */
   public SiteDirective.KnownEpoch toKnownEpoch() {
     boolean unproven = !legacy && (startMillis == 0 || !Epochs.hasMajorityLevel(epoch));
-    return new SiteDirective.KnownEpoch(epoch, sourceSite, startMillis, forced || unproven);
+    return new SiteDirective.KnownEpoch(
+        epoch, sourceSite, startMillis, forced || unproven, orphaned);
   }
 
   /** Returns whether this epoch was chosen without regard to the lower epoch of {@code other}. */
@@ -51,7 +56,8 @@ public record EpochRecord(
   }
 
   EpochRecord withBaseEpoch(long value) {
-    return new EpochRecord(epoch, sourceSite, value, startMillis, forced, legacy, withdrawn);
+    return new EpochRecord(
+        epoch, sourceSite, value, startMillis, forced, legacy, withdrawn, orphaned);
   }
 
   EpochRecord mergeWith(EpochRecord other) {
@@ -62,16 +68,22 @@ public record EpochRecord(
         Math.max(startMillis, other.startMillis),
         forced || other.forced,
         legacy || other.legacy,
-        withdrawn || other.withdrawn);
+        withdrawn || other.withdrawn,
+        orphaned);
   }
 
   EpochRecord markForced() {
     return new EpochRecord(
-        epoch, sourceSite, baseEpoch, startMillis, /* forced= */ true, legacy, withdrawn);
+        epoch, sourceSite, baseEpoch, startMillis, /* forced= */ true, legacy, withdrawn, orphaned);
   }
 
   EpochRecord markWithdrawn() {
     return new EpochRecord(
-        epoch, sourceSite, baseEpoch, startMillis, forced, legacy, /* withdrawn= */ true);
+        epoch, sourceSite, baseEpoch, startMillis, forced, legacy, /* withdrawn= */ true, orphaned);
+  }
+
+  EpochRecord markOrphaned() {
+    return new EpochRecord(
+        epoch, sourceSite, baseEpoch, startMillis, forced, legacy, withdrawn, /* orphaned= */ true);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,15 @@ public record EpochState(
         List.copyOf(recordsByEpoch.values()),
         candidacy,
         unansweredSites);
+  }
+
+  EpochState markOrphaned(Predicate<EpochRecord> filter) {
+    List<EpochRecord> records =
+        knownEpochs.stream()
+            .map(record -> filter.test(record) ? record.markOrphaned() : record)
+            .toList();
+    return new EpochState(
+        promise, sourceSite, sourceSinceEpoch, rootEpoch, records, candidacy, unansweredSites);
   }
 
   /** Promises the higher epoch of {@code record}, which ends a candidacy for any other. */

@@ -16,7 +16,12 @@ import java.util.Objects;
  *     history of that epoch.
  */
 public record SiteMember(
-    String name, State state, Version changeRevision, boolean confirmed, long incarnation, long reconciledEpoch) {
+    String name,
+    State state,
+    Version changeRevision,
+    boolean confirmed,
+    long incarnation,
+    long reconciledEpoch) {
   /** The incarnation of a site that has never been a voter, and so has served nothing. */
   public static final long NO_INCARNATION = 0;
 
@@ -37,7 +42,8 @@ public record SiteMember(
   }
 
   public static SiteMember createNew(String name, State state) {
-    return new SiteMember(name, state, Version.ZERO, /* confirmed= */ false, NO_INCARNATION, Epochs.NONE);
+    return new SiteMember(
+        name, state, Version.ZERO, /* confirmed= */ false, NO_INCARNATION, Epochs.NONE);
   }
 
   /** Returns whether the site, which now has {@code currentIncarnation}, has lost its disks. */
@@ -48,10 +54,13 @@ public record SiteMember(
   }
 
   public SiteMember withState(State value, Version revision) {
-    return new SiteMember(name, value, revision, /* confirmed= */ false, incarnation, reconciledEpoch); }
+    return new SiteMember(
+        name, value, revision, /* confirmed= */ false, incarnation, reconciledEpoch);
+  }
 
   public SiteMember markConfirmed() {
-    return new SiteMember(name, state, changeRevision, /* confirmed= */ true, incarnation, reconciledEpoch);
+    return new SiteMember(
+        name, state, changeRevision, /* confirmed= */ true, incarnation, reconciledEpoch);
   }
 
   public SiteMember withIncarnation(long value) {

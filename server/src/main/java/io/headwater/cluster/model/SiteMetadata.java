@@ -226,7 +226,8 @@ public record SiteMetadata(
 
   /** Makes this empty site the source of a new deployment, whose first epoch is {@code record}. */
   public SiteMetadata createDeployment(EpochRecord record) {
-    SiteMetadata created = promiseEpoch(record).beginFork().becomeSource();
+    SiteMetadata created =
+        promiseEpoch(record).replaceEpochs(epochs.promiseEpoch(record)).beginFork().becomeSource();
     return created
         .withEpochs(created.epochs.withRootEpoch(record.epoch()))
         .withMembership(created.membership.markCommitted());
@@ -234,7 +235,7 @@ public record SiteMetadata(
 
   /** Moves this source to the higher epoch of {@code record}, without stopping its writes. */
   public SiteMetadata raiseEpoch(EpochRecord record) {
-    return withEpochs(epochs.raiseEpoch(record))
+    return replaceEpochs(epochs.raiseEpoch(record))
         .withMembership(membership.enterEpoch(record.epoch()))
         .withDrain(null);
   }
@@ -312,7 +313,17 @@ public record SiteMetadata(
         promotion);
   }
 
+  /** An epoch of this site that is new to it, and not its candidacy, is one of its former disks. */
   public SiteMetadata withEpochs(EpochState value) {
+    return replaceEpochs(
+        value.markOrphaned(
+            record ->
+                findSite(record.sourceSite()) == null
+                    && epochs.findRecord(record.epoch()) == null
+                    && !epochs.hasCandidacy(record.epoch())));
+  }
+
+  private SiteMetadata replaceEpochs(EpochState value) {
     return new SiteMetadata(
         revision,
         siteId,

@@ -162,7 +162,8 @@ record AdmissionRules(
   }
 
   private boolean isAdditionStored() {
-    return new AdditionRules(document, reports.values()).isConfirmed(document.membership(), learner.site());
+    return new AdditionRules(document, reports.values())
+        .isConfirmed(document.membership(), learner.site());
   }
 
   private List<String> listOtherEmptiedSites() {

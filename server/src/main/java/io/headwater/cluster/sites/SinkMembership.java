@@ -1,5 +1,4 @@
 package io.headwater.cluster.sites;
-import io.headwater.cluster.model.SiteMember;
 
 import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
@@ -9,6 +8,7 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SinkSettings.EpochOverride;
 import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMember.State;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
@@ -116,7 +116,8 @@ public final class SinkMembership {
         known == null || entry.version() > known.version() ? document.putSite(entry) : document;
     SiteMembership membership = result.membership();
     if (document.epoch() == Epochs.NONE) {
-      return result.withMembership(membership.changeState(name, State.MEMBER).updateSite(name, SiteMember::markConfirmed));
+      return result.withMembership(
+          membership.changeState(name, State.MEMBER).updateSite(name, SiteMember::markConfirmed));
     }
     if (!membership.isMember(name)) {
       // No promotion has asked a removed site what it has served.
@@ -149,16 +150,23 @@ public final class SinkMembership {
             () -> queries.requestReport(name),
             Optional::isPresent,
             context.control().computeDeadline(REFUSAL_TIMEOUT))
-        .thenCompose(report -> context.metadata().readDocument().thenApply(
-            document -> {
-              WaitCause refusal =
-                  report.map(present -> SourceRules.findWaitCause(document, present)).orElse(null);
-              if (refusal != null
-                  && refusal.requiredCommand() == WaitCause.Command.SINK_ADD_FORCE) {
-                throw new OperationException(REFUSED, refusal.cause());
-              }
-              return document;
-            }));
+        .thenCompose(
+            report ->
+                context
+                    .metadata()
+                    .readDocument()
+                    .thenApply(
+                        document -> {
+                          WaitCause refusal =
+                              report
+                                  .map(present -> SourceRules.findWaitCause(document, present))
+                                  .orElse(null);
+                          if (refusal != null
+                              && refusal.requiredCommand() == WaitCause.Command.SINK_ADD_FORCE) {
+                            throw new OperationException(REFUSED, refusal.cause());
+                          }
+                          return document;
+                        }));
   }
 
   private SiteMetadata removeSite(SiteMetadata document, String name, boolean force) {

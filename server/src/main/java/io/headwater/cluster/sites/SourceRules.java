@@ -50,7 +50,8 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
         result = applyReport(result, report);
       }
     }
-    return result.withMembership(new AdditionRules(document, reports).confirmAdditions(result.membership()));
+    return result.withMembership(
+        new AdditionRules(document, reports).confirmAdditions(result.membership()));
   }
 
   /**

@@ -47,7 +47,8 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
     if (state.learner) {
       return HistoryPosition.ZERO;
     }
-    return isShowingPositions() ? getPosition(slotGroup)
+    return isShowingPositions()
+        ? getPosition(slotGroup)
         : state.groups.getValue(slotGroup).shownPosition();
   }
 
@@ -155,9 +156,7 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
               // The quarantine now covers what was shown after the common position.
               GroupState.Divergence divergence = group.divergence();
               boolean shownPositionLost =
-                  divergence != null
-                      && divergence.shownPositionLost()
-                      && !isShowingPositions();
+                  divergence != null && divergence.shownPositionLost() && !isShowingPositions();
               return GroupState.createExact(
                   shownPositionLost
                       ? Objects.requireNonNull(divergence).commonPosition()

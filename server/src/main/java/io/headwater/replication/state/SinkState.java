@@ -39,7 +39,7 @@ public final class SinkState {
     sourceClockLeadMillis = reader.readVarint();
     runId = reader.readLong();
     resetId = reader.readVarint();
- joining = reader.readBoolean();
+    joining = reader.readBoolean();
     reader
         .readList(input -> Map.entry(input.readVarintAsInt(), HistoryPosition.readFrom(input)))
         .forEach(group -> heldGroups.put(group.getKey(), group.getValue()));
@@ -47,7 +47,11 @@ public final class SinkState {
 
   void writeTo(ByteWriter writer) {
     sourceTime.writeTo(writer.writeVarint(completeThroughMillis));
-    writer.writeVarint(sourceClockLeadMillis).writeLong(runId).writeVarint(resetId).writeBoolean(joining);
+    writer
+        .writeVarint(sourceClockLeadMillis)
+        .writeLong(runId)
+        .writeVarint(resetId)
+        .writeBoolean(joining);
     writer.writeList(
         heldGroups.entrySet(),
         (group, output) -> group.getValue().writeTo(output.writeVarint(group.getKey())));

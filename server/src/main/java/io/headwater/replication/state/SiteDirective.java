@@ -37,7 +37,8 @@ public record SiteDirective(
    * @param member false until a majority has stored its addition; a promotion may overlook it
    * @param joining whether it must serve no reads, because it is no confirmed member
    */
-  public record RemoteSite(String name, boolean paused, long resetId, boolean member, boolean joining) {}
+  public record RemoteSite(
+      String name, boolean paused, long resetId, boolean member, boolean joining) {}
 
   /**
    * An epoch and its candidate or source.
@@ -45,8 +46,10 @@ public record SiteDirective(
    * @param startMillis on the clock of {@code sourceSite}, a time before the epoch's first write; 0
    *     if unknown
    * @param forced false if the source or every other sink is known to take part in its promotion
+   * @param orphaned whether {@code sourceSite} has lost the disks on which it may have forked it
    */
-  public record KnownEpoch(long epoch, String sourceSite, long startMillis, boolean forced) {}
+  public record KnownEpoch(
+      long epoch, String sourceSite, long startMillis, boolean forced, boolean orphaned) {}
 
   /** Returns the site called {@code name}, or null if the deployment has none. */
   public @Nullable RemoteSite findRemoteSite(String name) {

@@ -178,7 +178,7 @@ public final class EpochTransitions {
     ReplicationState state = context.state();
     History.Branch branch = state.history.branches().getLast();
     state.learner = false;
- state.sink.joining = false;
+    state.sink.joining = false;
     state.coverage.closeGap(LeafRange.ALL);
     state.source.activeMillis = context.getClock().getWallTimeMillis();
     state.takeover.ownEpochs.clear();
@@ -277,6 +277,7 @@ public final class EpochTransitions {
 
   /**
    * Records the epochs of which this site was the candidate, and which this voter has not forked.
+   * Its former disks may have.
    */
   private static void closeUnforkedPeriods(LeaderContext context, SiteDirective directive) {
     ReplicationState state = context.state();
@@ -294,7 +295,11 @@ public final class EpochTransitions {
                       known ->
                           SourcePeriod.createOpen(
                                   known.epoch(), known.sourceSite(), known.startMillis())
-                              .withEnd(context.getClock().getWallTimeMillis()))
+                              .withEnd(context.getClock().getWallTimeMillis())
+                              .withLastSequence(
+                                  known.orphaned()
+                                      ? SourcePeriod.UNKNOWN_SEQUENCE
+                                      : SourcePeriod.NO_WRITES))
                   .toList());
     }
   }
@@ -309,7 +314,12 @@ public final class EpochTransitions {
         : Stream.concat(
             later.stream(),
             Stream.of(
-                new KnownEpoch(directive.epoch(), directive.sourceSite(), 0, /* forced= */ true)));
+                new KnownEpoch(
+                    directive.epoch(),
+                    directive.sourceSite(),
+                    0,
+                    /* forced= */ true,
+                    /* orphaned= */ false)));
   }
 
   /**

@@ -144,7 +144,7 @@ class DonorSelectionTest {
             "e",
             createSink(root, createPosition(1, 10)));
     List<KnownEpoch> known =
-        List.of(new KnownEpoch(2, "b", 0, false), new KnownEpoch(3, "c", 0, false));
+        List.of(new KnownEpoch(2, "b", 0, false, false), new KnownEpoch(3, "c", 0, false, false));
 
     assertThat(
             findRefusal(
