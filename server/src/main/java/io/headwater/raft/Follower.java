@@ -72,7 +72,7 @@ final class Follower implements Role {
         replica.appendEntry(entry);
       }
     }
-    replica.machine.prepareEntries(append.entries());
+
     acceptedAttempt = append.attempt();
     responseDue |= append.entries().isEmpty();
     advanceMatchedIndex(Math.max(log.getBaseIndex(), previous.index() + append.entries().size()));

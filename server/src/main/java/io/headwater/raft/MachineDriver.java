@@ -136,15 +136,6 @@ final class MachineDriver {
     return dispatchedIndex;
   }
 
-  void prepareEntries(List<LogEntry> entries) {
-    if (state == State.VALID && !entries.isEmpty()) {
-      List<byte[]> payloads = new ArrayList<>(entries.size());
-      entries.forEach(entry -> payloads.add(getPayload(entry)));
-
-      machine.prepareEntries(payloads);
-    }
-  }
-
   /** A stopped machine has skipped entries, so it must not start to lead. */
   void reportLeadershipGained(long term) {
     runUnlessStopped(
@@ -292,7 +283,7 @@ final class MachineDriver {
     if (state == State.VALID
         && !entries.isEmpty()
         && entries.getFirst().index() == dispatchedIndex + 1) {
-      prepareEntries(entries);
+
       dispatchEntries(entries);
     }
     replica.markChanged();

@@ -48,12 +48,6 @@ public interface StateMachine {
    */
   int applyEntries(List<Entry> entries);
 
-  /**
-   * Announces entries that {@link #applyEntries} will probably get. Unlike the other methods, it
-   * runs on the consensus scheduler and must not block.
-   */
-  default void prepareEntries(List<byte[]> payloads) {}
-
   /** This replica leads in {@code term} and has applied every entry of earlier terms. */
   void onLeadershipGained(long term);
 

@@ -74,11 +74,6 @@ public final class LeadershipObserver implements Consensus {
     }
 
     @Override
-    public void prepareEntries(List<byte[]> payloads) {
-      machine.prepareEntries(payloads);
-    }
-
-    @Override
     public void flushState(Consumer<LogPosition> callback) {
       machine.flushState(callback);
     }
