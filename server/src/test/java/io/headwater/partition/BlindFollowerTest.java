@@ -104,6 +104,10 @@ class BlindFollowerTest {
     changeValue(KEY, VALUE_BYTES, 20);
 
     partition.simulator.runFor(Duration.ofSeconds(10));
+    flushStores();
+    // Its cache would hide the stored base.
+    partition.restartNode(follower);
+    partition.simulator.runFor(Duration.ofSeconds(10));
     verifyReplicas();
   }
 
@@ -190,7 +194,7 @@ class BlindFollowerTest {
 
   private List<Long> countFollowerReads() {
     return partition.listFollowers().stream()
-        .map(node -> node.engine.openEngine(0).getPointReadCount())
+        .map(node -> node.engine.openEngine(0).getKeyReadCount())
         .toList();
   }
 

@@ -84,6 +84,7 @@ public final class MemoryEngine implements Engine {
 
   private final SplittableRandom random;
   private final Executor flushExecutor;
+  private final LongAdder keyReadCount = new LongAdder();
   private final LongAdder recordReadCount = new LongAdder();
   private final LongAdder pointReadCount = new LongAdder();
   private final MemoryRestoreArea restoreArea = new MemoryRestoreArea();
@@ -142,12 +143,18 @@ public final class MemoryEngine implements Engine {
   public byte[] getValue(Family family, byte[] key) {
     pointReadCount.increment();
     recordReadCount.add(family == Family.RECORDS ? 1 : 0);
+    keyReadCount.add(family == Family.STATE ? 0 : 1);
     return current.getRows(family).getValue(key);
   }
 
   /** Counts the point reads of all families outside snapshots. */
   public long getPointReadCount() {
     return pointReadCount.sum();
+  }
+
+  /** Counts the point reads of METADATA and RECORDS, in snapshots too. */
+  public long getKeyReadCount() {
+    return keyReadCount.sum();
   }
 
   /** Counts the point reads of the RECORDS family outside snapshots. */
@@ -176,6 +183,7 @@ public final class MemoryEngine implements Engine {
 
       @Override
       public byte[] getValue(Family family, byte[] key) {
+        keyReadCount.add(family == Family.STATE ? 0 : 1);
         return getRows(family).getValue(key);
       }
 
