@@ -51,7 +51,7 @@ A row key is `section (1) | suffix`. A `Table` declares its section number; the 
 
 | Section | Suffix | In a split |
 |---|---|---|
-| 0, state | None. The value gains the partition's group range, and each owned group's tombstone bytes. | Rewritten |
+| 0, state | None. The value gains the partition's identifier and group range, and each owned group's tombstone bytes. | Rewritten |
 | 1 and 2, hash tree | As today. A leaf gains a count of sub-rows; its key count excludes them. | Foreign leaves are cleared |
 | 3, tombstones | Version (16), encoded key | Foreign rows are skipped, and deleted in the background |
 | 4, expiry | Time (8), encoded key | The same |

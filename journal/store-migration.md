@@ -5,7 +5,7 @@ independently and resend nothing.
 
 ## Steps
 
-`StoreMigration` runs before the store opens. It first reads the stored replication factor and checks the free space. An only copy is then verified whole.
+`RocksMigration` runs before the store opens. It first reads the stored replication factor and checks the free space. An only copy is then verified whole.
 Only after that does `identity.json` get version 4, which excludes earlier releases. For each database of format 2:
 
 1. Open it read-only, and create the new one in a temporary directory.
@@ -50,4 +50,5 @@ So a key costs 34 µs, and 13 more in an only copy. The process stayed below 750
 - **Clients can construct equal key hashes.** Only the keys of a collision are sorted in memory, and their records are read again.
 - **Raising the identity first** made the verification of an only copy pointless: it refused in time, but the previous release could no longer start.
 - **A read-only opening with three families accepts five.** It would have shown an old database as empty, so a missing format row is also looked up under its old key.
+- **The partition prefix was also a check.** Without it, a restore accepted the files of another partition, so the state row now names its partition.
 - **One estimate for both passes** was half of the real remaining time, so each pass has its own.

@@ -372,7 +372,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private DifferenceExporter.CopyState readCopyState(EngineView view) {
     ByteReader stateRow = readStateRow(view);
-    StateRow state = StateRow.readFrom(stateRow);
+    StateRow state = StateRow.readFrom(stateRow, partition);
     var copyTree = new HashTree();
     new HashTreeLog(copyTree).loadTree(view, stateRow);
     return new DifferenceExporter.CopyState(
@@ -398,9 +398,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
           new Mutation.DeleteRange(Family.STATE, section.getStartKey(), section.getEndKey()));
     }
     ByteReader copiedRow = readStateRow(copy);
-    List<Long> copiedTombstoneBytes = StateRow.readFrom(copiedRow).tombstoneBytes();
+    List<Long> copiedTombstoneBytes = StateRow.readFrom(copiedRow, partition).tombstoneBytes();
     ByteWriter stateRow =
-        new StateRow(QueueRange.EMPTY, header, copiedTombstoneBytes)
+        new StateRow(partition, QueueRange.EMPTY, header, copiedTombstoneBytes)
             .beginEncoding()
             .writeBytes(copiedRow.readBytes(copiedRow.getRemaining()));
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));
@@ -408,7 +408,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   private synchronized void decodeState(ByteReader stateRow) {
-    StateRow state = StateRow.readFrom(stateRow);
+    StateRow state = StateRow.readFrom(stateRow, partition);
     Arrays.setAll(groupTombstoneBytes, state.tombstoneBytes()::get);
     tombstoneBytes = Arrays.stream(groupTombstoneBytes).sum();
     treeLog.loadTree(engine, stateRow);
@@ -420,7 +420,10 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     List<Mutation> mutations = new ArrayList<>();
     ByteWriter stateRow =
         new StateRow(
-                getQueueRange(), getHeader(), Arrays.stream(groupTombstoneBytes).boxed().toList())
+                partition,
+                getQueueRange(),
+                getHeader(),
+                Arrays.stream(groupTombstoneBytes).boxed().toList())
             .beginEncoding();
     treeLog.writeChanges(mutations, stateRow);
     mutations.add(RowChecksums.createPut(Family.STATE, stateKey, stateRow));

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The start of a partition's state row, which every checkpoint overwrites:
  *
  * <pre>
+ * varint                the partition, which no row key names
  * see QueueRange        the queue's range
  * nullable sized bytes  header; absent while the partition is incomplete
  * varint                the first slot group that the partition owns
@@ -20,8 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tombstoneBytes one element for each of the {@link Key#SLOT_GROUP_COUNT} slot groups
  */
-public record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Long> tombstoneBytes) {
-  static StateRow readFrom(ByteReader reader) {
+public record StateRow(
+    int partition, QueueRange queueRange, byte @Nullable [] header, List<Long> tombstoneBytes) {
+  /** Throws {@link DamagedDataException} if the row is that of another partition. */
+  static StateRow readFrom(ByteReader reader, int partition) {
+    int storedPartition = reader.readVarintAsInt();
+    if (storedPartition != partition) {
+      throw new DamagedDataException(
+          "the files are those of partition=%d; expected partition=%d"
+              .formatted(storedPartition, partition));
+    }
     QueueRange queueRange = QueueRange.readFrom(reader);
     byte[] header = reader.readNullable(ByteReader::readSizedBytes);
     int firstSlotGroup = reader.readVarintAsInt();
@@ -31,13 +40,13 @@ public record StateRow(QueueRange queueRange, byte @Nullable [] header, List<Lon
           "the state row has %d slot groups from firstSlotGroup=%d; expected %d from 0"
               .formatted(tombstoneBytes.size(), firstSlotGroup, Key.SLOT_GROUP_COUNT));
     }
-    return new StateRow(queueRange, header, tombstoneBytes);
+    return new StateRow(partition, queueRange, header, tombstoneBytes);
   }
 
   /** Returns a writer to which the caller appends the hash tree's part and the checksum. */
   public ByteWriter beginEncoding() {
     ByteWriter writer = new ByteWriter(512);
-    queueRange.writeTo(writer);
+    queueRange.writeTo(writer.writeVarint(partition));
     return writer
         .writeNullableBytes(header)
         .writeVarint(0)

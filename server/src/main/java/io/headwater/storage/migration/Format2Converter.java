@@ -83,7 +83,11 @@ public final class Format2Converter {
           table == Table.QUEUE ? output.andThen(this::includeQueueRow) : output);
     }
     ByteWriter stateRow =
-        new StateRow(queueRange, source.header(), Arrays.stream(tombstoneBytes).boxed().toList())
+        new StateRow(
+                source.rowKeys().partition(),
+                queueRange,
+                source.header(),
+                Arrays.stream(tombstoneBytes).boxed().toList())
             .beginEncoding();
     output.accept(HashTreeLog.writeWholeTree(tree, stateRow));
     output.accept(RowChecksums.createPut(Family.STATE, Section.STATE.getStartKey(), stateRow));

@@ -115,14 +115,14 @@ public final class RocksEngineProvider implements EngineProvider {
    * @throws io.headwater.binary.MalformedDataException if a stored format version is unknown
    */
   public static NodeStore openStore(Config config, MigrationHost host) {
-    return openStore(config, host, StoreMigration.Hooks.NONE);
+    return openStore(config, host, RocksMigration.Hooks.NONE);
   }
 
-  static NodeStore openStore(Config config, MigrationHost host, StoreMigration.Hooks hooks) {
+  static NodeStore openStore(Config config, MigrationHost host, RocksMigration.Hooks hooks) {
     var provider = new RocksEngineProvider(config, RocksOptions.Adjuster.NONE);
     NodeStore store = new EngineNodeStore(provider);
     try {
-      var migration = new StoreMigration(provider, store::openPartition, host, hooks);
+      var migration = new RocksMigration(provider, store::openPartition, host, hooks);
       provider.replicated = host.isReplicated(migration.readHeader(host.getMetadataGroupId()));
       migration.migrateStore();
       List<Integer> groupIds = new ArrayList<>(RocksFiles.listNumbers(config.directory));

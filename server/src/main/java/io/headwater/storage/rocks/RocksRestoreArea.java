@@ -133,7 +133,7 @@ final class RocksRestoreArea implements RestoreArea {
      */
     private volatile @Nullable CompletableFuture<Path> preparedCopy;
 
-    private volatile @Nullable Format2Migration migration;
+    private volatile @Nullable RocksFormat2Migration migration;
 
     CopyImporter(Path copyDirectory, Consumer<EngineView> verifier) {
       this.copyDirectory = copyDirectory;
@@ -182,7 +182,7 @@ final class RocksRestoreArea implements RestoreArea {
     @Override
     public void cancelImport() {
       files.cancelImport();
-      Format2Migration running = migration;
+      RocksFormat2Migration running = migration;
       CompletableFuture<Path> result = preparedCopy;
       if (running != null && result != null) {
         running.cancelMigration();
@@ -201,11 +201,11 @@ final class RocksRestoreArea implements RestoreArea {
     /** A restore runs several copies on each node, so one takes half of the threads. */
     private CompletableFuture<Path> startMigration() {
       ThreadFactory threads = Thread.ofPlatform().name("storage-migration-", 0).daemon().factory();
-      int threadCount = Format2Migration.computeThreadCount(provider.getConfig().coreCount());
+      int threadCount = RocksFormat2Migration.computeThreadCount(provider.getConfig().coreCount());
       ExecutorService executor =
           Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), threads);
       var started =
-          new Format2Migration(linkedDirectory, directory.getGroupId(), executor, _ -> {});
+          new RocksFormat2Migration(linkedDirectory, directory.getGroupId(), executor, _ -> {});
       migration = started;
       Path target = directory.getPath().resolve(MIGRATED_NAME);
       return CompletableFuture.supplyAsync(

@@ -176,7 +176,8 @@ class Format1MigrationTest {
                         }
                         return method.invoke(store.openPartition(groupId), arguments);
                       });
-      assertThatThrownBy(() -> new Format1Migration(engines, failingStores).migrateStore(_ -> {}))
+      assertThatThrownBy(
+              () -> new RocksFormat1Migration(engines, failingStores).migrateStore(_ -> {}))
           .hasMessage("interrupted");
     }
   }

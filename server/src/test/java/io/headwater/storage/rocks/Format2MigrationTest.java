@@ -23,7 +23,7 @@ import io.headwater.storage.RowKeys;
 import io.headwater.storage.Table;
 import io.headwater.storage.migration.MigrationHost;
 import io.headwater.storage.migration.MigrationProgress;
-import io.headwater.storage.rocks.StoreMigration.Step;
+import io.headwater.storage.rocks.RocksMigration.Step;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -154,7 +154,7 @@ class Format2MigrationTest {
     model.header = TestStores.HEADER;
     int recordBytes = 100_000;
     List<Key> keys =
-        IntStream.rangeClosed(0, (int) Format2Migration.MIN_DIVIDED_BYTES / recordBytes)
+        IntStream.rangeClosed(0, (int) RocksFormat2Migration.MIN_DIVIDED_BYTES / recordBytes)
             .mapToObj(TestStores::createKey)
             .toList();
     try (var writer = new LegacyStoreWriter(directory.resolve("0/1"), 2, 0)) {
@@ -184,7 +184,7 @@ class Format2MigrationTest {
     Map<Step, Path> images = new EnumMap<>(Step.class);
     var host = new RecordingHost(true);
     var imageRecorder =
-        new StoreMigration.Hooks() {
+        new RocksMigration.Hooks() {
           @Override
           public void onStepFinished(Step step) {
             assertThat(host.earlierReleasesExcluded).isTrue();
@@ -300,7 +300,7 @@ class Format2MigrationTest {
     return RocksEngineProvider.openStore(
         TestStores.createConfig(directory, host.replicated),
         host,
-        new StoreMigration.Hooks() {
+        new RocksMigration.Hooks() {
           @Override
           public long getFreeBytes(Path storeDirectory) {
             return freeBytes;

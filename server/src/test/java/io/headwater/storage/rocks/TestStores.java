@@ -21,15 +21,21 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -160,12 +166,29 @@ public final class TestStores {
    * Returns the files below {@code directory} whose name contains {@code namePart}, largest first.
    */
   static List<Path> listFiles(Path directory, String namePart) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files
-          .filter(file -> file.getFileName().toString().contains(namePart))
-          .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
-          .toList();
-    }
+    Map<Path, Long> sizes = new TreeMap<>();
+    Files.walkFileTree(
+        directory,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            sizes.put(file, attributes.size());
+            return FileVisitResult.CONTINUE;
+          }
+
+          /** An open database deletes its obsolete files in the background. */
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            return failure instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, failure);
+          }
+        });
+    return sizes.keySet().stream()
+        .filter(file -> file.getFileName().toString().contains(namePart))
+        .sorted(Comparator.comparingLong(file -> -sizes.get(file)))
+        .toList();
   }
 
   /** Overwrites bytes in the middle of the largest data file below {@code directory}. */

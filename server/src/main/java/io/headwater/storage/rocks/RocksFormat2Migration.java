@@ -24,7 +24,7 @@ import org.rocksdb.WriteBatch;
  * Rewrites one database of store format 2 as a new database, and leaves the old one unchanged. Its
  * methods throw {@link DamagedDataException} if the old one is damaged.
  */
-final class Format2Migration {
+final class RocksFormat2Migration {
   /** A smaller database gets one file per family, to save descriptors; a larger, one per group. */
   static final long MIN_DIVIDED_BYTES = 128L << 20;
 
@@ -45,7 +45,7 @@ final class Format2Migration {
    * @param executor converts the keys; the caller's thread must not be one of its threads
    * @param progress gets the share of the old files' bytes of each finished slot group
    */
-  Format2Migration(Path source, int partition, Executor executor, LongConsumer progress) {
+  RocksFormat2Migration(Path source, int partition, Executor executor, LongConsumer progress) {
     this.source = source;
     this.partition = partition;
     this.executor = executor;

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * whose files are freed as the migration proceeds. After a crash, it starts again with the
  * partitions that the old database still has.
  */
-final class Format1Migration {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Format1Migration.class);
+final class RocksFormat1Migration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksFormat1Migration.class);
 
   /** The partitions, the metadata group and the node's stored metadata. */
   private static final int GROUP_COUNT = Slots.SLOT_COUNT + 2;
@@ -46,7 +46,7 @@ final class Format1Migration {
   private final IntFunction<PartitionStore> targetStores;
   private final Path directory;
 
-  Format1Migration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
+  RocksFormat1Migration(RocksEngineProvider provider, IntFunction<PartitionStore> targetStores) {
     this.provider = provider;
     this.targetStores = targetStores;
     directory = provider.getConfig().directory();

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * database of format 2 is rewritten in a temporary directory, whose durable rename commits it, and
  * is then deleted. So a crash repeats only the running rewrites.
  */
-final class StoreMigration {
+final class RocksMigration {
   /** Lets a test take the image of a crash, and set the free space. */
   interface Hooks {
     Hooks NONE = new Hooks() {};
@@ -58,7 +58,7 @@ final class StoreMigration {
   /** A partition's current generation, or a copy in its {@link RocksRestoreArea}. */
   private record OldDatabase(int groupId, Path path, boolean generation, long byteCount) {}
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreMigration.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksMigration.class);
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
 
   /** Precedes the name of a restored copy while a new copy is written under that name. */
@@ -76,12 +76,12 @@ final class StoreMigration {
   private final Hooks hooks;
   private final Path directory;
   private final int threadCount;
-  private final Format1Migration format1;
+  private final RocksFormat1Migration format1;
 
   /** The largest first. */
   private final List<OldDatabase> databases = new ArrayList<>();
 
-  StoreMigration(
+  RocksMigration(
       RocksEngineProvider provider,
       IntFunction<PartitionStore> stores,
       MigrationHost host,
@@ -91,8 +91,8 @@ final class StoreMigration {
     this.host = host;
     this.hooks = hooks;
     directory = provider.getConfig().directory();
-    threadCount = Format2Migration.computeThreadCount(provider.getConfig().coreCount());
-    format1 = new Format1Migration(provider, stores);
+    threadCount = RocksFormat2Migration.computeThreadCount(provider.getConfig().coreCount());
+    format1 = new RocksFormat1Migration(provider, stores);
     RocksFiles.listNumbers(directory).forEach(this::findOldDatabases);
     databases.sort(Comparator.comparingLong(OldDatabase::byteCount).reversed());
   }
@@ -207,7 +207,7 @@ final class StoreMigration {
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read the free space of " + directory, exception);
     }
-    boolean large = databases.getFirst().byteCount >= Format2Migration.MIN_DIVIDED_BYTES;
+    boolean large = databases.getFirst().byteCount >= RocksFormat2Migration.MIN_DIVIDED_BYTES;
     for (int count = large ? LARGE_DATABASE_CONCURRENCY : threadCount; count > 0; count--) {
       if (computeRequiredBytes(count) <= freeBytes) {
         return count;
@@ -290,9 +290,9 @@ final class StoreMigration {
     hooks.onStepFinished(Step.OLD_DATABASE_DELETED);
   }
 
-  private Format2Migration createMigration(
+  private RocksFormat2Migration createMigration(
       Path source, OldDatabase old, ExecutorService executor, MigrationProgress progress) {
-    return new Format2Migration(
+    return new RocksFormat2Migration(
         source,
         old.groupId,
         executor,
