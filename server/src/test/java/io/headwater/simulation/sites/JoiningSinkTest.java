@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Site C is added while site B, which may be promoted alone, cannot learn of that. */
 final class JoiningSinkTest {
-  private enum SinkData {
+  enum SinkData {
     CURRENT,
     OF_EARLIER_EPOCH,
     EMPTY,

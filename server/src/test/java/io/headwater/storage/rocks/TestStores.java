@@ -176,7 +176,7 @@ public final class TestStores {
             return FileVisitResult.CONTINUE;
           }
 
-          /** An open database deletes its obsolete files in the background. */
+          // An open database deletes its obsolete files in the background.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure)
               throws IOException {
