@@ -116,6 +116,9 @@ final class PromotionFormatter {
                     : "provisional until every earlier source has been reached");
     return completeThrough.equals(start)
         ? text
-        : text + "Unless another site was promoted too, it starts at " + completeThrough + ".\n";
+        : text
+            + "It spans several epochs; that of the last source starts at "
+            + completeThrough
+            + ".\n";
   }
 }

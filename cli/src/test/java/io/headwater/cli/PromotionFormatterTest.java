@@ -43,7 +43,7 @@ class PromotionFormatterTest {
         .contains(
             "site-a had lost data",
             "Loss window: 1970-01-01T00:00:01.000Z to 1970-01-01T00:00:03.000Z (provisional",
-            "it starts at 1970-01-01T00:00:02.000Z",
+            "that of the last source starts at 1970-01-01T00:00:02.000Z",
             "Not heard from, or emptied since: site-a, site-c",
             "Revocable: no majority");
   }

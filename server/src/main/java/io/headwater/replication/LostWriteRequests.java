@@ -143,7 +143,8 @@ final class LostWriteRequests {
     requireCompleteList(selection);
     InboundSession session = currentSession.get();
     if (session != null && session.getLiveness().isLive() && session.isAwaitingRestoreReply()) {
-      throw new RequestRefusedException("the source has not answered an interrupted apply yet");
+      throw new RequestRefusedException(
+          "the source has not answered an interrupted apply yet", /* retryable= */ true);
     }
     result.complete(true);
   }
@@ -259,7 +260,15 @@ final class LostWriteRequests {
     boolean listing = incidents.export != null && !context.isSettled();
     if (selection.partial() ? listing : LostWriteExporter.mayHaveUnlistedWrites(context)) {
       throw new RequestRefusedException(
-          "this site has not finished rejoining its source; if no source can repair it, `list` and `discard` accept --partial");
+          "this site has not finished rejoining its source; if no source can repair it, `list` and `discard` accept --partial",
+          /* retryable= */ isSourceReachable());
     }
+  }
+
+  private boolean isSourceReachable() {
+    String sourceSite = context.state().sourceSite;
+    return context.isSourceSite()
+        || (context.getDirective().findRemoteSite(sourceSite) != null
+            && context.site().links().apply(sourceSite).isConnected());
   }
 }

@@ -174,7 +174,8 @@ final class PartitionReplicator implements LeaderListener {
       return source.getSink(name);
     }
     throw new RequestRefusedException(
-        "site " + context.getConfig().siteName() + " is not the source");
+        "site " + context.getConfig().siteName() + " is not the source",
+        /* retryable= */ !(role instanceof SinkRole));
   }
 
   /**

@@ -41,13 +41,18 @@ final class SessionContinuity {
     lastPacketNanos = context.getNanoTime();
   }
 
-  /** Returns the last state if it still holds, and otherwise {@code disconnected}. */
-  Progress applyTo(Progress disconnected) {
+  /**
+   * Returns the last state if it still holds, and otherwise {@code disconnected}.
+   *
+   * @param awaitsAdmission whether the sink serves no reads even without a gap
+   */
+  Progress applyTo(Progress disconnected, boolean awaitsAdmission) {
     State lastState =
         lastCoverage == null ? inheritedState : State.selectByGap(lastCoverage.hasGap());
     if (lastState == null || context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastPacketNanos)) {
       return disconnected;
     }
+    lastState = awaitsAdmission ? State.FULLSYNC : lastState;
     return new Progress(
         lastState,
         lastState == State.STREAMING ? "" : "fullsync is resuming",

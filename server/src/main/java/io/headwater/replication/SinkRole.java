@@ -249,6 +249,8 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
                 ? ReplicationStatus.State.selectByGap(
                     hasGap || session == null || !session.isStarted())
                 : null);
-    return silent ? continuity.applyTo(progress) : progress;
+    return silent
+        ? continuity.applyTo(progress, durable.learner || durable.sink.joining)
+        : progress;
   }
 }

@@ -190,7 +190,7 @@ final class SinkTracker {
     if (isConnected()) {
       lastConnectedNanos = context.getNanoTime();
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
-      requests.failRequests(describeUnavailability());
+      requests.failRequests(new RequestRefusedException(describeUnavailability()));
     }
   }
 
@@ -318,9 +318,9 @@ final class SinkTracker {
         record.aheadOfSource);
   }
 
-  void stopTracking(String cause) {
+  void stopTracking(RequestRefusedException refusal) {
     closeSession();
-    requests.failRequests(cause);
+    requests.failRequests(refusal);
   }
 
   /** Records an acknowledgement of the current stream, at which the sink has {@code coverage}. */
@@ -431,7 +431,7 @@ final class SinkTracker {
             silent
                 ? ReplicationStatus.State.selectByGap(session == null || session.hasGap())
                 : null);
-    return silent ? continuity.applyTo(progress) : progress;
+    return silent ? continuity.applyTo(progress, record.learner) : progress;
   }
 
   ReplicationStatus.Sink getStatus() {

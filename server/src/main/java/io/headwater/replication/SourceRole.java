@@ -101,7 +101,9 @@ final class SourceRole implements SiteRole {
   @Override
   public void stopRole() {
     stopped = true;
-    sinks.values().forEach(sink -> sink.stopTracking("the epoch or the leader has changed"));
+    var refusal =
+        new RequestRefusedException("the epoch or the leader has changed", /* retryable= */ true);
+    sinks.values().forEach(sink -> sink.stopTracking(refusal));
   }
 
   @Override
@@ -138,7 +140,8 @@ final class SourceRole implements SiteRole {
   SinkTracker getSink(String name) {
     SinkTracker sink = sinks.get(name);
     if (sink == null) {
-      throw new RequestRefusedException("sink=%s is not one of %s".formatted(name, sinks.keySet()));
+      throw new RequestRefusedException(
+          "sink=%s is not one of %s".formatted(name, sinks.keySet()), /* retryable= */ true);
     }
     return sink;
   }
@@ -207,7 +210,7 @@ final class SourceRole implements SiteRole {
       if (directive.findRemoteSite(name) == null) {
         SinkTracker sink = sinks.remove(name);
         if (sink != null) {
-          sink.stopTracking("the sink was removed");
+          sink.stopTracking(new RequestRefusedException("the sink was removed"));
         }
         boolean mayBeAhead = source.isBehindSink() || sink == null || !sink.hasAnswered();
         source.removeSink(name, context.getPendingState().getState().position());

@@ -280,7 +280,8 @@ class QuarantineTest {
     CoreDeployment.Host olderDisks = deployment.hosts.get("a-1").createCopy();
     sites.cutSites("b");
     if (!startsMarker) {
-      addSink();
+      // Without force, site C would serve nothing until site B has stored its addition.
+      addSink(/* force= */ true);
     }
     sites.writeKeys("a", "changed=8");
     sites.writeKeys("a", "temporary=8");
@@ -300,7 +301,7 @@ class QuarantineTest {
     sites.setSinkPaused("a", "b", false);
     deployment.network.healAll();
 
-    addSink();
+    addSink(/* force= */ false);
     sites.waitUntilStreaming("a");
 
     assertQuarantined("changed");
@@ -321,10 +322,14 @@ class QuarantineTest {
     sites.promoteIsolatedSite("b");
   }
 
-  private void addSink() {
+  private void addSink(boolean force) {
     var address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
     sites.deployment.awaitResult(
-        sites.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
+        sites
+            .deployment
+            .getOperations("a-1")
+            .getMembership()
+            .addSink("c", List.of(address), force));
   }
 
   private ApplyResult applyAtSink(boolean overwrite) {

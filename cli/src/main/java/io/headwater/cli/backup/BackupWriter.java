@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -41,11 +42,9 @@ public final class BackupWriter {
   public int writeBackup() throws IOException, InterruptedException {
     ReplicaMap replicas = site.getReplicaMap();
     try {
-      transfer.runCopyPhase(
-          "backing up",
-          IntStream.range(0, replicas.partitions().size()).boxed().toList(),
-          partition ->
-              transfer.runWithRetries(attemptIndex -> writePartition(partition, attemptIndex)));
+      writePartitions(IntStream.range(0, replicas.partitions().size()).boxed().toList());
+      // A source can raise its epoch by itself. The stored files are not copied again.
+      transfer.runWithRetries(_ -> rewriteOutdatedPartitions());
       var manifest =
           new Manifest(
               Manifest.FORMAT_VERSION,
@@ -53,17 +52,44 @@ public final class BackupWriter {
               replicas.site(),
               List.copyOf(partitions.values()),
               site.listSites().current());
-      if (partitions.values().stream()
-          .anyMatch(
-              partition -> partition.descriptor().position().epoch() != manifest.getEpoch())) {
-        throw new IOException("the epoch changed during the backup");
-      }
+
       new BackupVerifier(transfer, directory).verifyLengths(manifest);
       return directory.addManifest(manifest);
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "; the backup is unfinished, and repeating this command resumes it", e);
     }
+  }
+
+  private void writePartitions(List<Integer> selected) throws IOException, InterruptedException {
+    transfer.runCopyPhase(
+        "backing up",
+        selected,
+        partition ->
+            transfer.runWithRetries(attemptIndex -> writePartition(partition, attemptIndex)));
+  }
+
+  private void rewriteOutdatedPartitions() throws IOException, InterruptedException {
+    if (!listOutdatedPartitions().isEmpty()) {
+      writePartitions(listOutdatedPartitions());
+    }
+    if (!listOutdatedPartitions().isEmpty()) {
+      throw new RetryableException("the epoch changed during the backup");
+    }
+  }
+
+  /** Returns the partitions whose copies are from a lower epoch than that of another one. */
+  private List<Integer> listOutdatedPartitions() {
+    long highestEpoch =
+        partitions.values().stream().mapToLong(BackupWriter::getEpoch).max().orElseThrow();
+    return partitions.entrySet().stream()
+        .filter(partition -> getEpoch(partition.getValue()) < highestEpoch)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static long getEpoch(Manifest.Partition partition) {
+    return partition.descriptor().position().epoch();
   }
 
   private static long generateId() {

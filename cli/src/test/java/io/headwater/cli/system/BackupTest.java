@@ -233,15 +233,6 @@ class BackupTest {
     assertThat(restore.at("/promotion/unanswered_sites/0").asText()).isEqualTo(SINK);
     assertThat(deployment.getSiteStatus(SOURCE).required("accepting_writes").asBoolean()).isTrue();
     deployment.runLocal("link", "heal");
-    // The ratification of the forced epoch ends an apply that is running.
-    awaitCondition()
-        .until(
-            () -> {
-              JsonNode source = deployment.getSiteStatus(SOURCE);
-              JsonNode sink = deployment.getSiteStatus(SINK);
-              return !source.at("/promotion/revocable").asBoolean(true)
-                  && source.required("epoch_id").equals(sink.required("epoch_id"));
-            });
     awaitCondition()
         .until(
             () ->

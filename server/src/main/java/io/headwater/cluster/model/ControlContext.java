@@ -24,6 +24,12 @@ public record ControlContext(
     Scheduler scheduler,
     PeerMesh network,
     SiteMarker siteMarker) {
+  /**
+   * How long a command waits for a site that answers to leave a transient state, such as an
+   * election, a stall or a change of the epoch (journal/transient-states.md).
+   */
+  public static final Duration TRANSIENT_STATE_TIMEOUT = Duration.ofSeconds(15);
+
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   public String getSiteName() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sites the addresses of the other sites, removed ones included
  * @param sinks at the source, the settings that differ from the defaults
  * @param drain the switchover that currently makes the source refuse writes
- * @param waitCause why this site's candidacy waits or has ended
+ * @param waitCause why this site's candidacy waits or has ended, or why it has no source
  * @param promotion the last promotion of this site, without its detail per partition
  */
 public record SiteMetadata(
@@ -182,6 +182,9 @@ public record SiteMetadata(
 
   /** Returns why this site is neither a working source nor a voter that has one, or null. */
   public @Nullable WaitCause findWaitCause() {
+    if (needsPromotion()) {
+      return waitCause;
+    }
     if (epochs.isSource() || epoch() == Epochs.NONE) {
       return null;
     }
@@ -195,6 +198,13 @@ public record SiteMetadata(
           WaitCause.Command.PROMOTE);
     }
     return voterState.waitCause();
+  }
+
+  /** Returns whether this site, which is no candidate, knows that its source has lost its disks. */
+  public boolean needsPromotion() {
+    return epochs.candidacy() == null
+        && waitCause != null
+        && waitCause.requiredCommand() == WaitCause.Command.PROMOTE;
   }
 
   public boolean hasDrain(long drainId) {

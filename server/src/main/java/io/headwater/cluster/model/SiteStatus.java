@@ -7,6 +7,7 @@ import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,4 +196,30 @@ public record SiteStatus(
       @Nullable String relay,
       TrafficTotals outbound,
       TrafficTotals inbound) {}
+
+  /** Returns the link of each answering node to {@code remoteSite}. */
+  public List<Link> listLinks(String remoteSite) {
+    return nodes.stream()
+        .flatMap(node -> node.report() == null ? Stream.empty() : node.report().links().stream())
+        .filter(link -> link.site().equals(remoteSite))
+        .toList();
+  }
+
+  /** Returns why {@code remoteSite} refuses the connection of some node, or null. */
+  public @Nullable String findHandshakeRefusal(String remoteSite) {
+    for (Link link : listLinks(remoteSite)) {
+      LinkFailure failure = link.failure();
+      if (!link.connected()
+          && failure != null
+          && failure.kind() == LinkFailure.Kind.HANDSHAKE_REFUSED) {
+        return failure.cause();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether some node of {@code remoteSite} runs, even if its requests are stalled. */
+  public boolean isConnectedTo(String remoteSite) {
+    return listLinks(remoteSite).stream().anyMatch(Link::connected);
+  }
 }

@@ -243,11 +243,10 @@ public final class DataOperations {
       return CompletableFuture.completedFuture(plan);
     }
     return collector
-        .getTakeoverStatuses()
+        .awaitTakeoverStatuses()
         .thenApply(
-            results -> {
-              if (!request.asSource()
-                  || results.requireAll().stream().noneMatch(TakeoverStatus::learner)) {
+            statuses -> {
+              if (!request.asSource() || statuses.stream().noneMatch(TakeoverStatus::learner)) {
                 throw new OperationException(
                     REFUSED, context.getSiteName() + " has already been restored from this backup");
               }

@@ -5,6 +5,7 @@ import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
 import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
+import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
@@ -17,6 +18,7 @@ import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
 import io.headwater.replication.state.TakeoverStatus;
@@ -38,9 +40,6 @@ final class PromotionCoordinator {
   /** The time for a drained source's promise, or for another command's candidacy. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  /** How long a candidacy may lack sites before the command fails. */
-  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
-
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
 
   private final SiteContext context;
@@ -52,6 +51,9 @@ final class PromotionCoordinator {
 
   private long previousPromise = Epochs.NONE;
   private @Nullable DrainResult drainResult;
+
+  /** The command fails if its candidacy lacks sites without interruption until then. */
+  private long quorumDeadlineNanos;
 
   PromotionCoordinator(SiteContext context, SiteQueries queries, PromotionOptions options) {
     this.context = context;
@@ -68,13 +70,11 @@ final class PromotionCoordinator {
                 (options.force() || options.restore()) && document.epochs().isSource()
                     ? context
                         .collector()
-                        .getTakeoverStatuses()
+                        .awaitTakeoverStatuses()
                         .thenCompose(
-                            results ->
+                            statuses ->
                                 startPromotion(
-                                    document,
-                                    results.requireAll().stream()
-                                        .anyMatch(TakeoverStatus::learner)))
+                                    document, statuses.stream().anyMatch(TakeoverStatus::learner)))
                     : startPromotion(document, /* admitsLearner= */ false));
   }
 
@@ -236,12 +236,14 @@ final class PromotionCoordinator {
   }
 
   private CompletableFuture<PromotionReport> awaitCandidacy() {
-    long quorumDeadlineNanos = context.control().computeDeadline(QUORUM_TIMEOUT);
+    restartQuorumTimeout();
     return pollDocument(
-            document ->
-                !isCandidate(document)
-                    || (needsOperator(document)
-                        && context.control().hasPassed(quorumDeadlineNanos)),
+            document -> {
+              if (!needsOperator(document)) {
+                restartQuorumTimeout();
+              }
+              return !isCandidate(document) || context.control().hasPassed(quorumDeadlineNanos);
+            },
             PROMOTION_TIMEOUT)
         .thenCompose(
             document -> {
@@ -260,6 +262,10 @@ final class PromotionCoordinator {
                   : new OperationException(
                       REFUSED, "the promotion was withdrawn: " + waitCause.cause());
             });
+  }
+
+  private void restartQuorumTimeout() {
+    quorumDeadlineNanos = context.control().computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT);
   }
 
   /** Waits until all partitions accept writes, and stores the report. */
@@ -281,7 +287,7 @@ final class PromotionCoordinator {
               if (promotions.size() < partitionCount) {
                 throw new OperationException(
                     UNAVAILABLE,
-                    "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`. If a sink holds writes that this source has lost, promote that sink, or accept the loss with `sink reset`"
+                    "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`"
                         .formatted(
                             context.getSiteName(),
                             promotions.size(),
@@ -312,6 +318,12 @@ final class PromotionCoordinator {
               ReplicationStatus status = takeoverStatus.replication();
               if (status.epoch() > epoch && !status.sourceSite().equals(context.getSiteName())) {
                 throw PromotionPlanner.createSupersededError(status.epoch(), status.sourceSite());
+              }
+              if (status.loadingCause() == LoadingCause.BEHIND_SINK && status.epoch() >= epoch) {
+                throw new OperationException(
+                    REFUSED,
+                    "in partition %d, a sink holds writes that this source has lost. Promote that sink; or accept the loss with `sink reset`; or run `promote --force` here"
+                        .formatted(partition));
               }
               Promotion promotion = status.promotion();
               if (status.epoch() >= epoch && status.acceptingWrites() && promotion != null) {

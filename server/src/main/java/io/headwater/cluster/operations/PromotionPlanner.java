@@ -5,6 +5,7 @@ import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
 import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
+import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.EpochState;
 import io.headwater.cluster.model.OperationException;
@@ -57,13 +58,15 @@ final class PromotionPlanner {
   /** Covers a reconnection, and the time in which a sink notices that its source is silent. */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2500);
 
-  /** The sites of a restore may have started only just before it. */
-  private static final Duration RESTORE_PROBE_TIMEOUT = Duration.ofSeconds(10);
+  /** The wait for a needed site, which may be stalled or starting, before force is advised. */
+  private static final Duration NEEDED_SITE_TIMEOUT = Duration.ofSeconds(10);
 
   private final SiteContext context;
   private final SiteQueries queries;
   private final String candidate;
   private final PromotionOptions options;
+  private final Map<String, String> handshakeRefusals = new TreeMap<>();
+  private List<String> connectedSites = List.of();
 
   PromotionPlanner(
       SiteContext context, SiteQueries queries, String candidate, PromotionOptions options) {
@@ -74,13 +77,15 @@ final class PromotionPlanner {
   }
 
   /**
-   * Probes until the answers permit a candidacy of {@code kind}, or for a few seconds.
+   * Probes until the answers permit a candidacy of {@code kind}, or until the timeout of the last
+   * ones.
    *
    * @param optionalSite null, or a site whose answer is awaited only if the others' do not suffice
    * @param checksSource whether a working source refuses the candidacy
    */
   CompletableFuture<Plan> planCandidacy(
       Kind kind, @Nullable String optionalSite, boolean checksSource) {
+    long startNanos = context.control().clock().getNanoTime();
     return context
         .control()
         .pollUntil(
@@ -88,12 +93,10 @@ final class PromotionPlanner {
                 context
                     .metadata()
                     .readDocument()
-                    .thenCompose(
-                        document -> probeSites(document, kind, optionalSite, checksSource)),
-            plan -> plan.isPresent() && isFinal(plan.get()),
-            context
-                .control()
-                .computeDeadline(options.restore() ? RESTORE_PROBE_TIMEOUT : PROBE_TIMEOUT))
+                    .thenCompose(document -> probeSites(document, kind, optionalSite, checksSource))
+                    .thenCompose(this::recordLinkStates),
+            plan -> context.control().hasPassed(startNanos + getProbeTimeout(plan).toNanos()),
+            context.control().computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT))
         .thenApply(
             plan ->
                 plan.orElseThrow(
@@ -200,8 +203,57 @@ final class PromotionPlanner {
             .formatted(Epochs.formatEpoch(epoch), sourceSite));
   }
 
-  private static boolean isFinal(Plan plan) {
-    return plan.refusal() == null || !plan.refusal().lacksSites();
+  /** Returns for how long further probes may improve {@code result}. */
+  private Duration getProbeTimeout(Optional<Plan> result) {
+    List<String> awaitedSites = listAwaitedSites(result);
+    if (awaitedSites.stream()
+        .anyMatch(site -> site.equals(context.getSiteName()) || connectedSites.contains(site))) {
+      return ControlContext.TRANSIENT_STATE_TIMEOUT;
+    }
+    Plan plan = result.orElse(null);
+    if (plan == null || plan.refusal() == null) {
+      return awaitedSites.isEmpty() ? Duration.ZERO : PROBE_TIMEOUT;
+    }
+    if (!plan.refusal().lacksSites()) {
+      return Duration.ZERO;
+    }
+    return options.dryRun() && !options.restore() ? PROBE_TIMEOUT : NEEDED_SITE_TIMEOUT;
+  }
+
+  /** Force needs no sink, but loses less with one that is reconnecting or stalled. */
+  private List<String> listAwaitedSites(Optional<Plan> result) {
+    if (result.isEmpty()) {
+      return List.of(candidate);
+    }
+    Plan plan = result.get();
+    if (plan.refusal() != null) {
+      return plan.refusal().lacksSites() ? plan.quorum().listIncompleteSites() : List.of();
+    }
+    return plan.candidacy().kind() == Kind.FORCED
+        ? plan.quorum().listMissingSinks(plan.candidacy().getEpoch())
+        : List.of();
+  }
+
+  /** Tells a stalled site, and one that refuses connections, from one that is lost. */
+  private CompletableFuture<Optional<Plan>> recordLinkStates(Optional<Plan> plan) {
+    List<String> sites = listAwaitedSites(plan);
+    if (sites.isEmpty()) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    return context
+        .collector()
+        .getSiteStatus()
+        .thenApply(
+            status -> {
+              connectedSites = sites.stream().filter(status::isConnectedTo).toList();
+              if (candidate.equals(context.getSiteName())) {
+                sites.forEach(
+                    site ->
+                        handshakeRefusals.compute(
+                            site, (_, _) -> status.findHandshakeRefusal(site)));
+              }
+              return plan;
+            });
   }
 
   private CompletableFuture<Optional<Plan>> probeSites(
@@ -237,7 +289,9 @@ final class PromotionPlanner {
     if (!answers.containsKey(candidate)) {
       return Optional.empty();
     }
-    var quorum = new PromotionQuorum(candidate, answers, document.placement().getPartitions());
+    var quorum =
+        new PromotionQuorum(
+            candidate, answers, document.placement().getPartitions(), handshakeRefusals);
     long floor = quorum.getSuccessorFloor();
     if (options.aboveEpoch() > 0) {
       floor = Math.max(floor, Epochs.getHighestEpoch(options.aboveEpoch()));

@@ -15,6 +15,7 @@ import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,29 @@ record SinkReset(
   SinkResetReport createReport(boolean paused) {
     long sourceKeyCount = partitions.stream().mapToLong(ReplicationStatus::keyCount).sum();
     return new SinkResetReport(sink, paused, sinkKeyCount, sourceKeyCount);
+  }
+
+  /** Returns whether the sink runs but is stalled, which would change the effect of the reset. */
+  boolean isTransient() {
+    List<ReplicationStatus.Progress> progresses =
+        partitions.stream()
+            .map(partition -> StatusAggregator.findSink(partition, sink))
+            .filter(Objects::nonNull)
+            .map(ReplicationStatus.Sink::progress)
+            .toList();
+    if (report != null && sinkKeyCount != null) {
+      return report.getPromise() <= partitions.getFirst().epoch()
+          && progresses.stream().anyMatch(SinkReset::isDelayed);
+    }
+    return report != null
+        || sinkKeyCount != null
+        || progresses.stream()
+            .anyMatch(
+                progress -> isDelayed(progress) || progress.state().compareTo(State.FULLSYNC) <= 0);
+  }
+
+  private static boolean isDelayed(ReplicationStatus.Progress progress) {
+    return progress.state() == State.DISCONNECTED && progress.delayedState() != null;
   }
 
   /** Returns whether all partitions of the sink receive data, so that a fullsync overwrites it. */

@@ -233,8 +233,15 @@ public final class SiteOperations {
                 .readDocument()
                 .thenCompose(
                     document ->
-                        planReset(selectSinks(document, sink).getFirst())
+                        awaitResetPlan(selectSinks(document, sink).getFirst())
                             .thenCompose(reset -> runReset(document, reset, confirmed, force))));
+  }
+
+  private CompletableFuture<SinkReset> awaitResetPlan(String sink) {
+    return context.pollUntil(
+        () -> planReset(sink),
+        reset -> !reset.isTransient(),
+        context.computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT));
   }
 
   private CompletableFuture<SinkReset> planReset(String sink) {
@@ -243,13 +250,13 @@ public final class SiteOperations {
         .countKeys(sink)
         .thenCombine(report, (sinkCount, _) -> sinkCount)
         .thenCombine(
-            collector.getTakeoverStatuses(),
+            collector.awaitTakeoverStatuses(),
             (sinkCount, statuses) ->
                 new SinkReset(
                     sink,
                     sinkCount.exact() ? sinkCount.value() : null,
                     report.resultNow().orElse(null),
-                    statuses.requireAll().stream().map(TakeoverStatus::replication).toList()));
+                    statuses.stream().map(TakeoverStatus::replication).toList()));
   }
 
   private CompletableFuture<SinkResetReport> runReset(

@@ -17,7 +17,7 @@ record SiteState(SiteMetadata document, List<TakeoverStatus> statuses) {
         .thenCompose(
             document ->
                 collector
-                    .getTakeoverStatuses()
-                    .thenApply(results -> new SiteState(document, results.requireAll())));
+                    .awaitTakeoverStatuses()
+                    .thenApply(statuses -> new SiteState(document, statuses)));
   }
 }

@@ -10,14 +10,12 @@ import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.link.Bottleneck;
-import io.headwater.link.LinkFailure;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,10 @@ final class SourceDrain {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration MAX_SILENCE_PER_POLL = Duration.ofMillis(200);
-  private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Covers the source's wait for the stream, and its drain. */
+  private static final Duration TOTAL_TIMEOUT =
+      ControlContext.TRANSIENT_STATE_TIMEOUT.plusSeconds(10);
 
   private final ControlContext context;
   private final StatusCollector collector;
@@ -97,16 +98,8 @@ final class SourceDrain {
         .getSiteStatus()
         .thenApply(
             status -> {
-              List<SiteStatus.Link> links =
-                  status.nodes().stream()
-                      .flatMap(
-                          node ->
-                              node.report() == null
-                                  ? Stream.empty()
-                                  : node.report().links().stream())
-                      .filter(link -> link.site().equals(request.sourceSite()))
-                      .toList();
-              handshakeRefusal = findHandshakeRefusal(links);
+              List<SiteStatus.Link> links = status.listLinks(request.sourceSite());
+              handshakeRefusal = status.findHandshakeRefusal(request.sourceSite());
               if (handshakeRefusal == null
                   && links.stream()
                       .allMatch(link -> link.inbound().bottleneck() == Bottleneck.NONE)) {
@@ -115,18 +108,6 @@ final class SourceDrain {
               recordContact();
               return Reply.IN_PROGRESS;
             });
-  }
-
-  private static @Nullable String findHandshakeRefusal(List<SiteStatus.Link> links) {
-    for (SiteStatus.Link link : links) {
-      LinkFailure failure = link.failure();
-      if (!link.connected()
-          && failure != null
-          && failure.kind() == LinkFailure.Kind.HANDSHAKE_REFUSED) {
-        return "it refuses connections: " + failure.cause();
-      }
-    }
-    return null;
   }
 
   private Reply evaluatePoll(Exchange exchange, Collection<TakeoverStatus> statuses) {
@@ -176,7 +157,9 @@ final class SourceDrain {
                 Objects.requireNonNullElse(
                     reply.failure(),
                     Objects.requireNonNullElse(
-                        handshakeRefusal,
+                        handshakeRefusal == null
+                            ? null
+                            : "it refuses connections: " + handshakeRefusal,
                         "it did not finish within %d s".formatted(TOTAL_TIMEOUT.toSeconds())))));
   }
 }

@@ -61,7 +61,7 @@ public final class SwitchoverCoordinator {
   private static final Procedure<Handover, String> START_CANDIDACY =
       new Procedure<>("start_candidacy", Handover.class, String.class);
 
-  /** How long to wait for the target to stream, while writes continue. Covers a leader change. */
+  /** How long to wait for an unreachable target, while writes continue. Covers a reconnection. */
   private static final Duration STREAMING_TIMEOUT = Duration.ofSeconds(3);
 
   /** Bounds the write outage of a promotion's drain, and the lag at which one is attempted. */
@@ -283,10 +283,27 @@ public final class SwitchoverCoordinator {
 
   /** Returns the partitions' statuses once they decide whether to drain, or after a timeout. */
   private CompletableFuture<List<TakeoverStatus>> awaitStreaming(String target, long maxLagMillis) {
+    long unreachableDeadlineNanos = context.computeDeadline(STREAMING_TIMEOUT);
     return context.pollUntil(
-        () -> collector.getTakeoverStatuses().thenApply(CallResults::requireAll),
-        statuses -> hasLostData(statuses) || findRefusal(statuses, target, maxLagMillis) == null,
-        context.computeDeadline(STREAMING_TIMEOUT));
+        collector::awaitTakeoverStatuses,
+        statuses ->
+            hasLostData(statuses)
+                || findRefusal(statuses, target, maxLagMillis) == null
+                || (isUnreachable(statuses, target) && context.hasPassed(unreachableDeadlineNanos)),
+        context.computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT));
+  }
+
+  /**
+   * Returns whether {@code target} is paused, refuses a partition, or has no link to its leader.
+   */
+  private static boolean isUnreachable(List<TakeoverStatus> statuses, String target) {
+    return statuses.stream()
+        .map(status -> StatusAggregator.findSink(status.replication(), target))
+        .anyMatch(
+            sink ->
+                sink != null
+                    && sink.progress().state().compareTo(State.DISCONNECTED) >= 0
+                    && sink.progress().delayedState() == null);
   }
 
   private static boolean hasLostData(List<TakeoverStatus> statuses) {
@@ -338,7 +355,7 @@ public final class SwitchoverCoordinator {
         .pollUntil(
             metadata::readDocument,
             document -> document.epochs().candidacy() == null,
-            context.computeDeadline(STREAMING_TIMEOUT))
+            context.computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT))
         .thenCompose(_ -> metadata.updateDocument(current -> startDrain(current, own, isRequested)))
         .thenCompose(
             draining -> {

@@ -29,6 +29,7 @@ import java.util.function.IntUnaryOperator;
 public final class CallClient {
   private static final Duration RETRANSMISSION_PERIOD = Duration.ofMillis(400);
   private static final Duration NOT_LEADER_DELAY = Duration.ofMillis(50);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** A long call gives up on a target after this time without any answer about it. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
@@ -117,6 +118,12 @@ public final class CallClient {
     int nodeId = RaftGroup.NO_LEADER;
     long retransmissionNanos;
     long deadlineNanos;
+
+    /** The times of the first and the last {@code RETRY} of a series, if {@code retried}. */
+    long firstRetryNanos;
+
+    long lastRetryNanos;
+    boolean retried;
   }
 
   private final class Call<R> {
@@ -229,6 +236,7 @@ public final class CallClient {
           }
         }
         case NOT_LEADER -> attempt.retransmissionNanos = context.computeDeadline(NOT_LEADER_DELAY);
+        case RETRY -> retryTarget(target, attempt, new String(outcome.body(), UTF_8));
         case FAILED -> failTarget(target, new String(outcome.body(), UTF_8));
         case DONE -> {
           try {
@@ -247,6 +255,23 @@ public final class CallClient {
       if (attempts.isEmpty() && (superseded || context.hasPassed(earliestEndNanos))) {
         calls.remove(callId);
         result.complete(new CallResults<>(values, errors, timedOut));
+      }
+    }
+
+    private void retryTarget(int target, Attempt attempt, String message) {
+      long timeoutNanos = ControlContext.TRANSIENT_STATE_TIMEOUT.toNanos();
+      long nowNanos = context.clock().getNanoTime();
+      if (!attempt.retried || context.hasPassed(attempt.lastRetryNanos + timeoutNanos)) {
+        attempt.firstRetryNanos = nowNanos;
+      }
+      attempt.retried = true;
+      attempt.lastRetryNanos = nowNanos;
+      attempt.retransmissionNanos = context.computeDeadline(RETRY_DELAY);
+      if (answerRestartsTimeout) {
+        attempt.deadlineNanos = context.computeDeadline(timeout);
+      }
+      if (context.hasPassed(attempt.firstRetryNanos + timeoutNanos)) {
+        failTarget(target, message);
       }
     }
 

@@ -10,6 +10,7 @@ import io.headwater.cluster.rpc.ControlMessage.Outcome;
 import io.headwater.cluster.rpc.ControlMessage.Request;
 import io.headwater.cluster.rpc.ControlMessage.Response;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
+import io.headwater.replication.state.RequestRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,7 +99,7 @@ public final class CallServer {
     boolean needsLease = false;
     for (int target : request.targets()) {
       Outcome known = execution.outcomes.get(target);
-      if (known != null && known.code() != Code.NOT_LEADER) {
+      if (known != null && known.code() != Code.NOT_LEADER && known.code() != Code.RETRY) {
         queueOutcome(key, execution, known);
         continue;
       }
@@ -163,6 +164,9 @@ public final class CallServer {
   private static Outcome describeFailure(int target, Throwable failure) {
     Throwable cause = OperationException.unwrapFailure(failure);
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof RequestRefusedException refusal && refusal.isRetryable()) {
+      return new Outcome(target, Code.RETRY, message.getBytes(UTF_8));
+    }
     // A caller that was only paused starts a cancelled procedure again.
     return cause instanceof NotLeaderException || cause instanceof CancellationException
         ? new Outcome(target, Code.NOT_LEADER, EMPTY_BODY)

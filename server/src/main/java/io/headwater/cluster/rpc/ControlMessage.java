@@ -49,7 +49,9 @@ public sealed interface ControlMessage {
     DONE,
     /** The body is the UTF-8 error message. */
     FAILED,
-    NOT_LEADER
+    NOT_LEADER,
+    /** Like {@link #FAILED}, but the caller repeats the request for some time. */
+    RETRY
   }
 
   record Outcome(int target, Code code, byte[] body) {}

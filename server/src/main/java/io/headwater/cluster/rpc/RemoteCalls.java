@@ -7,9 +7,11 @@ import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.LocalNode;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -33,6 +35,7 @@ public final class RemoteCalls {
   private final LocalNode node;
   private final Map<String, Function<byte[], CompletableFuture<?>>> handlers = new HashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> requests = new HashMap<>();
+  private final Set<Long> runningRequestIds = new HashSet<>();
 
   public RemoteCalls(ControlContext context, CallClient calls, LocalNode node) {
     this.context = context;
@@ -89,9 +92,15 @@ public final class RemoteCalls {
     if (handler == null) {
       throw new MalformedDataException("unknown procedure; expected one of " + handlers.keySet());
     }
+    // A repetition would add to the load of a site that is slow already.
+    if (runningRequestIds.contains(requestId)) {
+      return;
+    }
+    CompletableFuture<?> running = handler.apply(reader.readSizedBytes());
+    runningRequestIds.add(requestId);
     var _ =
-        handler
-            .apply(reader.readSizedBytes())
+        running
+            .whenComplete((_, _) -> runningRequestIds.remove(requestId))
             .thenAccept(
                 result ->
                     node.sendSiteMessage(

@@ -193,6 +193,9 @@ final class CandidacyDriver {
                 PromotionQuorum.Refusal refusal =
                     quorum.findRefusal(epoch, candidacy.kind(), listRequiredSites(candidacy));
                 asksAllMembers |= refusal != null;
+                if (refusal == null && awaitsProbedSink(candidacy, quorum)) {
+                  return CompletableFuture.completedFuture(null);
+                }
                 return updateCandidacy(
                         quorum.listReports(),
                         current ->
@@ -205,6 +208,13 @@ final class CandidacyDriver {
                                 ? forkPartitions(quorum, candidacy.kind(), partitions)
                                 : CompletableFuture.completedFuture(null));
               });
+    }
+
+    /** A forced promotion gives up a sink that has answered its probe only after a timeout. */
+    private boolean awaitsProbedSink(Candidacy candidacy, PromotionQuorum quorum) {
+      return candidacy.kind() == Kind.FORCED
+          && !context.control().hasPassed(promiseDeadlineNanos)
+          && quorum.listMissingSinks(epoch).stream().anyMatch(candidacy.expectedSites()::contains);
     }
 
     private SiteMetadata recordRefusal(SiteMetadata document, PromotionQuorum.Refusal refusal) {

@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.VoterState;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.record.Epochs;
 import java.util.Collection;
 import java.util.List;
@@ -77,6 +78,44 @@ public record PromiseRules(String localSite) {
       result = report.site().equals(localSite) ? result : mergeReport(result, report);
     }
     return result;
+  }
+
+  /**
+   * Asks for a promotion while {@code reports} show that the source of the highest epoch has lost
+   * its disks, at that site and at its sinks.
+   */
+  SiteMetadata recordLostSource(SiteMetadata document, Collection<SiteReport> reports) {
+    if (document.epochs().candidacy() != null || document.epochs().isSource()) {
+      return document;
+    }
+    String lostSource = null;
+    for (SiteReport report : reports) {
+      EpochState reported = report.epochs();
+      if (hasLostEpoch(document.epochs(), report.site(), reported, report.isVoter())) {
+        lostSource = report.site();
+      } else if (hasLostEpoch(
+          reported, localSite, document.epochs(), document.voterState().voter())) {
+        lostSource = localSite;
+      }
+    }
+    if (lostSource == null) {
+      return document.needsPromotion() ? document.withWaitCause(null) : document;
+    }
+    return document.withWaitCause(
+        new WaitCause(
+            "there is no source, because %s has lost its data; run `promote` at a sink, or restore a backup"
+                .formatted(lostSource),
+            WaitCause.Command.PROMOTE));
+  }
+
+  /** Returns whether {@code site}, which is in {@code own}, lacks its epoch in {@code follower}. */
+  private static boolean hasLostEpoch(
+      EpochState follower, String site, EpochState own, boolean voter) {
+    return !voter
+        && own.candidacy() == null
+        && own.promise() < follower.promise()
+        && follower.sourceSite().equals(site)
+        && !follower.isWithdrawn(follower.promise());
   }
 
   /** Takes {@code reported} if it has a higher revision, or has been committed since. */

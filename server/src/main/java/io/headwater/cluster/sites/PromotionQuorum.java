@@ -36,6 +36,7 @@ public final class PromotionQuorum {
   private final SiteAnswer own;
   private final SiteMembership membership;
   private final List<Integer> partitions;
+  private final Map<String, String> handshakeRefusals;
 
   /** The answers of the candidate and of the other members. */
   private final SortedMap<String, SiteAnswer> answers = new TreeMap<>();
@@ -49,6 +50,18 @@ public final class PromotionQuorum {
    */
   public PromotionQuorum(
       String candidate, Map<String, SiteAnswer> allAnswers, List<Integer> partitions) {
+    this(candidate, allAnswers, partitions, Map.of());
+  }
+
+  /**
+   * {@code handshakeRefusals} has, by site, why it refuses connections. It affects only messages.
+   */
+  public PromotionQuorum(
+      String candidate,
+      Map<String, SiteAnswer> allAnswers,
+      List<Integer> partitions,
+      Map<String, String> handshakeRefusals) {
+    this.handshakeRefusals = handshakeRefusals;
     this.candidate = candidate;
     this.partitions = partitions;
     own = Objects.requireNonNull(allAnswers.get(candidate));
@@ -183,6 +196,34 @@ public final class PromotionQuorum {
     return partitions.stream().allMatch(partition -> membership.isMajority(listVoters(partition)));
   }
 
+  /** Returns the members that have not answered for every partition, and may still do so. */
+  public List<String> listIncompleteSites() {
+    return membership.listMembers().stream()
+        .filter(site -> !refusingSites.contains(site) && !isComplete(site))
+        .toList();
+  }
+
+  /**
+   * Returns the members, other than the candidate and the last source, that have not answered for
+   * every partition. A forced promotion loses what only they have served.
+   */
+  public List<String> listMissingSinks(long epoch) {
+    String source =
+        listActiveEpochs().stream()
+            .filter(record -> record.epoch() < epoch)
+            .reduce((_, later) -> later)
+            .map(EpochRecord::sourceSite)
+            .orElse("");
+    return listIncompleteSites().stream()
+        .filter(site -> !site.equals(source) && !site.equals(candidate))
+        .toList();
+  }
+
+  private boolean isComplete(String site) {
+    SiteAnswer answer = answers.get(site);
+    return answer != null && answer.partitions().keySet().containsAll(partitions);
+  }
+
   /** Describes a source that works, according to an answer, or returns null. */
   public @Nullable String findActiveSource() {
     for (SiteReport report : listReports()) {
@@ -250,9 +291,7 @@ public final class PromotionQuorum {
     SortedMap<String, PartitionAnswer> partitionAnswers = getAnswers(partition);
     PartitionAnswer ownAnswer = partitionAnswers.get(candidate);
     if (ownAnswer == null) {
-      return new Refusal(
-          "partition %d of %s has no leader".formatted(partition, candidate),
-          /* lacksSites= */ true);
+      return new Refusal(describeMissingPartition(partition, candidate), /* lacksSites= */ true);
     }
     DonorSelection.Refusal selection =
         DonorSelection.selectDonors(request, partitionAnswers) instanceof DonorSelection.Refusal r
@@ -326,6 +365,11 @@ public final class PromotionQuorum {
     return "in partition %d, %s; %s%s".formatted(partition, refusal.message(), alternative, remedy);
   }
 
+  private static String describeMissingPartition(int partition, String site) {
+    return "partition %d of %s has no leader or is stalled (see `status` there)"
+        .formatted(partition, site);
+  }
+
   private String describeMissingSites(int partition, Kind kind) {
     var descriptions = new TreeSet<String>();
     for (String site : membership.listMembersExcept(candidate)) {
@@ -333,9 +377,13 @@ public final class PromotionQuorum {
       if (refusingSites.contains(site)) {
         descriptions.add("%s has removed %s".formatted(site, candidate));
       } else if (!answers.containsKey(site)) {
-        descriptions.add(site + " does not answer");
+        String refusal = handshakeRefusals.get(site);
+        descriptions.add(
+            refusal == null
+                ? site + " does not answer"
+                : "%s refuses the connections of %s (%s)".formatted(site, candidate, refusal));
       } else if (answer == null) {
-        descriptions.add("partition %d of %s has no leader".formatted(partition, site));
+        descriptions.add(describeMissingPartition(partition, site));
       } else if (answer.learner() && kind != Kind.RESTORE) {
         descriptions.add(site + " is a learner, so it does not count");
       }

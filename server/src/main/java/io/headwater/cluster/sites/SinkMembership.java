@@ -4,6 +4,7 @@ import static io.headwater.cluster.model.OperationException.Kind.INVALID_REQUEST
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
+import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SinkSettings.EpochOverride;
@@ -228,12 +229,56 @@ public final class SinkMembership {
             .formatted(document.membership().listMembers()));
   }
 
+  /**
+   * Waits for the end of this site's promotion, and for {@code condition}, which needs a majority.
+   * The wait is longer if a majority is connected.
+   */
   private CompletableFuture<SiteMetadata> pollDocument(Predicate<SiteMetadata> condition) {
+    Predicate<SiteMetadata> isReady =
+        document -> !isFinishingPromotion(document) && condition.test(document);
+    return pollDocument(isReady, MAJORITY_TIMEOUT)
+        .thenCompose(
+            document ->
+                isReady.test(document)
+                    ? CompletableFuture.completedFuture(document)
+                    : isMajorityConnected(document)
+                        .thenCompose(
+                            connected ->
+                                pollDocument(
+                                    isReady,
+                                    connected
+                                        ? ControlContext.TRANSIENT_STATE_TIMEOUT
+                                        : Duration.ZERO)));
+  }
+
+  private CompletableFuture<SiteMetadata> pollDocument(
+      Predicate<SiteMetadata> condition, Duration timeout) {
     return context
         .control()
         .pollUntil(
             context.metadata()::readDocument,
             condition,
-            context.control().computeDeadline(MAJORITY_TIMEOUT));
+            context.control().computeDeadline(timeout));
+  }
+
+  private CompletableFuture<Boolean> isMajorityConnected(SiteMetadata document) {
+    return context
+        .collector()
+        .getSiteStatus()
+        .thenApply(
+            status ->
+                document
+                    .membership()
+                    .isMajority(
+                        document.membership().listMembers().stream()
+                            .filter(
+                                site ->
+                                    site.equals(context.getSiteName())
+                                        || status.isConnectedTo(site))
+                            .toList()));
+  }
+
+  private static boolean isFinishingPromotion(SiteMetadata document) {
+    return !document.epochs().isSource() && document.epochs().hasCandidacy(document.epoch());
   }
 }

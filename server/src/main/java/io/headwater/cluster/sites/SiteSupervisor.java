@@ -121,6 +121,7 @@ public final class SiteSupervisor {
     SiteMetadata result = document;
     if (summary != null) {
       result = gossip.mergeReports(applySummary(result, summary), summary);
+      result = context.getRules().recordLostSource(result, gossip.getReports().values());
       if (result.voterState().voter()
           && !summary.hasLearner()
           && summary.exactEpoch() == result.epoch()) {

@@ -7,6 +7,7 @@ import io.headwater.cluster.model.EpochState;
 import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SinkSettings.EpochOverride;
 import io.headwater.cluster.model.SiteEntry;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMember.State;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
@@ -116,7 +117,11 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
   static boolean isRaiseQuorum(SiteMetadata document, List<SiteReport> reports) {
     SiteMembership membership = document.membership();
     Stream<String> voters =
-        reports.stream().filter(report -> !report.hasLearner()).map(SiteReport::site);
+        reports.stream()
+            .filter(report -> !report.hasLearner())
+            .map(SiteReport::site)
+            // It would promise as a learner, and then get no stream until another member returns.
+            .filter(site -> document.getSinkSettings(site).getResetId(document.epoch()) == 0);
     return membership.isMajority(Stream.concat(Stream.of(document.sourceSite()), voters).toList())
         || reports.stream()
             .map(SiteReport::site)
@@ -197,7 +202,13 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     membership =
         membership.updateSite(site, member -> member.withIncarnation(report.incarnation()));
     boolean forced = document.getSinkSettings(site).isForcedAddition();
-    if (exact && membership.hasState(site, State.JOINING) && (forced || membership.isCommitted())) {
+    SiteMember added = membership.findSite(site);
+    // A report from before the addition may precede a promotion of that site in a drill.
+    if (exact
+        && added != null
+        && added.state() == State.JOINING
+        && !added.changeRevision().isAfter(report.membership().revision())
+        && (forced || membership.isCommitted())) {
       membership = membership.changeState(site, State.MEMBER);
     }
     result = result.withMembership(membership);

@@ -117,6 +117,14 @@ public final class StatusCollector {
     return callPartitions(GET_TAKEOVER_STATUS, CONFIRMED_STATUS_TIMEOUT);
   }
 
+  /**
+   * Like {@link #getTakeoverStatuses}, but waits out a stall, and fails if a partition is missing.
+   */
+  public CompletableFuture<List<TakeoverStatus>> awaitTakeoverStatuses() {
+    return callPartitions(GET_TAKEOVER_STATUS, ControlContext.TRANSIENT_STATE_TIMEOUT)
+        .thenApply(CallResults::requireAll);
+  }
+
   /** Like {@link #getTakeoverStatuses}, but omits partitions instead of waiting for an election. */
   public CompletableFuture<CallResults<TakeoverStatus>> sampleTakeoverStatuses() {
     return callPartitions(GET_TAKEOVER_STATUS, STATUS_TIMEOUT);

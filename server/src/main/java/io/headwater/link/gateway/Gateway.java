@@ -96,6 +96,7 @@ final class Gateway {
   private final class AcceptedSocket implements Network.Listener {
     private final Network.Connection connection;
     private @Nullable InboundConnection inbound;
+    private @Nullable SiteContext site;
     private int silentTickCount;
     private int reportedUnroutableCount;
 
@@ -116,7 +117,7 @@ final class Gateway {
         if (!mismatch.isEmpty()) {
           throw new MalformedDataException(mismatch);
         }
-        SiteContext site = validateHandshake(handshake);
+        site = validateHandshake(handshake);
         sendHandshakeReply("");
         inbound = new InboundConnection(node, site, dispatcher, connection, handshake);
         inbound.reportRelayCredits();
@@ -132,7 +133,9 @@ final class Gateway {
     }
 
     void handleTick() {
-      if (++silentTickCount >= SILENCE_TIMEOUT_TICKS || (inbound != null && inbound.isClosed())) {
+      if (++silentTickCount >= SILENCE_TIMEOUT_TICKS
+          || (inbound != null && inbound.isClosed())
+          || (site != null && site.isRemoved())) {
         close();
       } else if (inbound != null) {
         inbound.handleTick();

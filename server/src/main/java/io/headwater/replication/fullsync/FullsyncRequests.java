@@ -91,12 +91,9 @@ public final class FullsyncRequests {
     }
   }
 
-  public void failRequests(String cause) {
-    fullsyncs.forEach(
-        fullsync -> fullsync.result.completeExceptionally(new RequestRefusedException(cause)));
-    verifications.forEach(
-        verification ->
-            verification.result.completeExceptionally(new RequestRefusedException(cause)));
+  public void failRequests(RequestRefusedException refusal) {
+    fullsyncs.forEach(fullsync -> fullsync.result.completeExceptionally(refusal));
+    verifications.forEach(verification -> verification.result.completeExceptionally(refusal));
     fullsyncs.clear();
     verifications.clear();
   }

@@ -3,6 +3,7 @@ package io.headwater.replication.lostwrites;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Statement;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -86,9 +87,11 @@ public final class LostWriteReceiver {
       List<Statement> statements,
       Consumer<SourceMessage.RestoreReply> reply) {
     BitSet appliedGroups = new BitSet();
+    BitSet unconfirmedGroups = new BitSet();
     if (context.leader().getWriteFailure() != null
         || context.getReplica().getContext().diskFull().getAsBoolean()) {
-      reply.accept(new SourceMessage.RestoreReply(false, appliedGroups, Version.ZERO));
+      reply.accept(
+          new SourceMessage.RestoreReply(false, appliedGroups, unconfirmedGroups, Version.ZERO));
       return;
     }
     List<RestoreGroup> groups = restore.groups();
@@ -106,11 +109,15 @@ public final class LostWriteReceiver {
       RestoreGroup group = groups.get(index);
       List<Statement> writes = statements.subList(start, start + group.writeCount());
       appliedGroups.set(index, applyGroup(group, writes, restore.overwrite()));
+      unconfirmedGroups.set(index, isUnconfirmed(group));
       start += group.writeCount();
     }
     var result =
         new SourceMessage.RestoreReply(
-            true, appliedGroups, context.getPendingState().getState().position());
+            true,
+            appliedGroups,
+            unconfirmedGroups,
+            context.getPendingState().getState().position());
     context.getEntryBuilder().commitEntry(() -> reply.accept(result));
   }
 
@@ -135,7 +142,7 @@ public final class LostWriteReceiver {
     } else {
       boolean permitted =
           overwrite
-              ? !group.unconfirmed() || writes.stream().allMatch(this::hasBaseRecord)
+              ? !isUnconfirmed(group) || writes.stream().allMatch(this::hasBaseRecord)
               : !group.superseded()
                   && writes.stream().allMatch(write -> isUnchanged(write, group.fork()));
       if (!permitted) {
@@ -150,6 +157,12 @@ public final class LostWriteReceiver {
     }
     context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
+  }
+
+  /** A source knows what it has applied since its fork, also in the epochs before a raise. */
+  private boolean isUnconfirmed(RestoreGroup group) {
+    return group.sentEpoch() != Epochs.NONE
+        && !context.state().takeover.isOwnEpoch(group.sentEpoch());
   }
 
   /** Returns whether the key has the record that the diverged site found when it rejoined. */

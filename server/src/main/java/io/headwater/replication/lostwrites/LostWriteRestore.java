@@ -51,6 +51,7 @@ public final class LostWriteRestore {
   private final LeaderContext context;
   private final long commandId;
   private final long epoch;
+  private final String sourceSite;
   private final boolean overwrite;
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
@@ -80,6 +81,7 @@ public final class LostWriteRestore {
     this.context = context;
     this.commandId = commandId;
     this.epoch = epoch;
+    sourceSite = context.state().sourceSite;
     this.wholeIncidents = wholeIncidents;
     this.overwrite = overwrite;
     this.result = result;
@@ -107,11 +109,15 @@ public final class LostWriteRestore {
       lastLiveNanos = context.getNanoTime();
     }
     if (context.state().epoch != epoch) {
-      failRestore("the epoch changed");
+      // The repeated request continues, also where the new epoch has changed the list.
+      failRestore(
+          "the epoch changed", /* retryable= */ sourceSite.equals(context.state().sourceSite));
     } else if (context.hasElapsed(SESSION_TIMEOUT, lastLiveNanos)) {
-      failRestore("this site is not connected to its source");
+      failRestore("this site is not connected to its source", /* retryable= */ false);
     } else if (needsSession() && attemptCount >= MAX_ATTEMPTS_PER_PAGE) {
-      failRestore(attemptCount + " sessions with the source have ended without a reply");
+      failRestore(
+          attemptCount + " sessions with the source have ended without a reply",
+          /* retryable= */ false);
     } else {
       tryFinishAnsweredPage();
     }
@@ -149,10 +155,11 @@ public final class LostWriteRestore {
     scope.executeTask(() -> readPage(attached));
   }
 
-  private void failRestore(String cause) {
+  private void failRestore(String cause, boolean retryable) {
     result.completeExceptionally(
         new RequestRefusedException(
-            cause + " after " + getCounts().lostWriteCount() + " lost writes were applied"));
+            cause + " after " + getCounts().lostWriteCount() + " lost writes were applied",
+            retryable));
   }
 
   public void receiveReply(SourceMessage.RestoreReply reply) {
@@ -164,7 +171,7 @@ public final class LostWriteRestore {
         || isDone()
         || reply.appliedGroups().length() > page.groups.size()) {
       current.memory.releasePage();
-      failRestore("the source stopped accepting writes");
+      failRestore("the source stopped accepting writes", /* retryable= */ true);
       return;
     }
     attemptCount = 1;
@@ -200,7 +207,7 @@ public final class LostWriteRestore {
       List<Row> group = sentGroups.get(index);
       if (answered.reply.appliedGroups().get(index)) {
         deleteGroup(group);
-      } else if (SentGroups.wasSentToOtherSource(context, group)) {
+      } else if (answered.reply.unconfirmedGroups().get(index)) {
         refusedCount += group.size();
       } else {
         conflictCount += group.size();
@@ -296,7 +303,7 @@ public final class LostWriteRestore {
               .orElse(incident.fork);
       restoreGroups.add(
           new SinkMessage.RestoreGroup(
-              group.size(), superseded, SentGroups.wasSentToOtherSource(context, group), fork));
+              group.size(), superseded, SentGroups.getSentEpoch(context, group), fork));
       SentGroups.addGroup(context, group);
     }
     var restore = new SinkMessage.Restore(overwrite, restoreGroups);

@@ -2,8 +2,10 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Epochs;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.ReplicationState;
 import io.headwater.storage.PartitionView;
 import io.headwater.storage.Table;
 import java.util.List;
@@ -15,15 +17,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The key of a row of {@link Table#SENT_GROUPS} is the version and the key of the group's last
  * write; releases before 0.4.0 omitted the key. Its value is the epoch in which the group was first
- * sent.
+ * sent, or {@link #SEVERAL_SOURCES}.
  */
 final class SentGroups {
+  /** No source has this epoch. */
+  private static final long SEVERAL_SOURCES = -1;
+
   private SentGroups() {}
 
   /** Commit this before {@code group} is sent. */
   static void addGroup(LeaderContext context, List<Row> group) {
-    if (!wasSentToOtherSource(context, group)) {
-      byte[] value = new ByteWriter().writeLong(context.state().epoch).toByteArray();
+    ReplicationState state = context.state();
+    long sentEpoch = getSentEpoch(context, group);
+    if (sentEpoch == Epochs.NONE
+        || !state.sourceSite.equals(state.history.findSourceSite(sentEpoch))) {
+      byte[] value =
+          new ByteWriter()
+              .writeLong(sentEpoch == Epochs.NONE ? state.epoch : SEVERAL_SOURCES)
+              .toByteArray();
       context
           .getEntryBuilder()
           .changeRow(Table.SENT_GROUPS, listRowKeys(group.getLast()).getFirst(), value);
@@ -38,12 +49,15 @@ final class SentGroups {
     }
   }
 
-  /** A raised epoch counts as another source, which only makes an overwrite check more. */
-  static boolean wasSentToOtherSource(LeaderContext context, List<Row> group) {
-    return listRowKeys(group.getLast()).stream()
-        .map(rowKey -> context.getPendingState().findRow(Table.SENT_GROUPS, rowKey))
-        .anyMatch(
-            value -> value != null && new ByteReader(value).readLong() != context.state().epoch);
+  /** Returns the value of the row of {@code group}, or {@link Epochs#NONE} if it has none. */
+  static long getSentEpoch(LeaderContext context, List<Row> group) {
+    for (byte[] rowKey : listRowKeys(group.getLast())) {
+      byte[] value = context.getPendingState().findRow(Table.SENT_GROUPS, rowKey);
+      if (value != null) {
+        return new ByteReader(value).readLong();
+      }
+    }
+    return Epochs.NONE;
   }
 
   static boolean hasRows(PartitionView view) {

@@ -71,7 +71,10 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case REPAIR -> new SourceMessage.Repair(reader.readVarint(), reader.readBitSet());
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(
-              reader.readBoolean(), reader.readBitSet(), Version.readFrom(reader));
+              reader.readBoolean(),
+              reader.readBitSet(),
+              reader.readBitSet(),
+              Version.readFrom(reader));
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
       case COPY_REQUEST -> SinkMessage.CopyRequest.readFrom(reader);
       case COPY_REFUSAL -> new SourceMessage.CopyRefusal(reader.readString());

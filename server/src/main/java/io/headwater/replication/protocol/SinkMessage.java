@@ -301,21 +301,20 @@ public sealed interface SinkMessage extends Message {
    * Consecutive statements of a {@link Restore}, which are applied together or not at all.
    *
    * @param superseded whether the group conflicts whatever the source has now
-   * @param unconfirmed whether an earlier source may have applied it
+   * @param sentEpoch the epoch whose source may have applied it already, or {@code Epochs.NONE}
    * @param fork the position of the state to which its writes were made; null if it is unknown
    */
-  record RestoreGroup(
-      int writeCount, boolean superseded, boolean unconfirmed, @Nullable Version fork) {
+  record RestoreGroup(int writeCount, boolean superseded, long sentEpoch, @Nullable Version fork) {
     private static RestoreGroup readFrom(ByteReader reader) {
       return new RestoreGroup(
           reader.readVarintAsInt(),
           reader.readBoolean(),
-          reader.readBoolean(),
+          reader.readLong(),
           reader.readNullable(Version::readFrom));
     }
 
     private void writeTo(ByteWriter writer) {
-      writer.writeVarint(writeCount).writeBoolean(superseded).writeBoolean(unconfirmed);
+      writer.writeVarint(writeCount).writeBoolean(superseded).writeLong(sentEpoch);
       writer.writeNullable(fork, Version::writeTo);
     }
   }

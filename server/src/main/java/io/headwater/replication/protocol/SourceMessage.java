@@ -246,14 +246,16 @@ public sealed interface SourceMessage extends Message {
 
   /**
    * Answers a {@link SinkMessage.Restore}. The history through {@code position} includes the groups
-   * with the indexes {@code appliedGroups}.
+   * with the indexes {@code appliedGroups}. Another source may have applied the {@code
+   * unconfirmedGroups}.
    */
-  record RestoreReply(boolean accepted, BitSet appliedGroups, Version position)
+  record RestoreReply(
+      boolean accepted, BitSet appliedGroups, BitSet unconfirmedGroups, Version position)
       implements SourceMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeEnum(Type.RESTORE_REPLY).writeBoolean(accepted).writeBitSet(appliedGroups);
-      position.writeTo(writer);
+      position.writeTo(writer.writeBitSet(unconfirmedGroups));
     }
   }
 

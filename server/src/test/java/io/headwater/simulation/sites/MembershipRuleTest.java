@@ -225,22 +225,13 @@ final class MembershipRuleTest {
   void candidateCountsTheMembersThatAnotherVoterKnows() {
     sites = new ScriptedSites(1, RunParameters.createDefault(1, 1, 12).withSiteCount(4));
     Site siteD = sites.deployment.sites.getLast();
-    siteD.configured = false;
-    sites.deployment.startNodes();
-    sites.waitUntilFollowing(sites.siteB, sites.siteA);
-    sites.waitUntilFollowing(sites.siteC, sites.siteA);
+    sites.startNodes();
+    sites.removeSink(sites.siteA, siteD, /* force= */ false);
     sites.runForSeconds(5);
-    // Site B confirms the epoch, and is cut off before the new members reach it.
-    sites
-        .deployment
-        .getOtherSites(sites.siteB)
-        .forEach(other -> sites.deployment.setLatency(sites.siteB, other, 400));
-    var _ = sites.deployment.operator.addSink(sites.siteA, siteD, /* force= */ false);
-    sites.waitUntil(
-        () ->
-            sites.getStatus(sites.siteA).sinks().stream()
-                .anyMatch(sink -> sink.name().equals(siteD.name) && sink.member()));
+    // Site D has its data, so it needs no answer from site B, which misses the new members.
     sites.isolateSite(sites.siteB);
+    sites.addSink(sites.siteA, siteD, /* force= */ false);
+    sites.waitUntil(() -> sites.getSinkStatus(sites.siteA, siteD).member());
     sites.runForSeconds(5);
     sites.splitSites(sites.siteA, siteD);
     sites.replicateWrite(sites.siteA, sites.getKey(0), siteD);

@@ -52,7 +52,7 @@ final class ShownValueTest {
     sites.removeSink(siteC, siteB, /* force= */ true);
     int newestWriteId = sites.writeKey(siteC, key);
 
-    sites.forcePromotion(siteB, 0);
+    sites.forcePromotion(siteB, /* aboveEpoch= */ 2);
     sites.splitSites(siteC);
     sites.waitUntilFollowing(siteA, siteB);
     sites.splitSites();

@@ -191,7 +191,7 @@ final class SourceDrainTest {
     var promotion = operator.promoteSite(sites.siteB, 0);
     sites.runForSeconds(1);
     assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
-    assertThat(awaitCommand(promotion, 4).exceptionNow())
+    assertThat(awaitCommand(promotion, 16).exceptionNow())
         .hasMessageContainingAll("is reachable but was not drained", "--force");
 
     assertThat(sites.forcePromotion(sites.siteB, 0).drain()).isEqualTo(DrainResult.SKIPPED);
