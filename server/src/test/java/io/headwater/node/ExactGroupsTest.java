@@ -17,11 +17,16 @@ import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a sink serves of single-key writes while fullsync repairs its slot groups in turn. */
 class ExactGroupsTest {
   private static final String SMALL_QUEUE = "queue_max_bytes = \"64KiB\"";
   private static final int LARGE_VALUE_BYTES = 1 << 20;
+
+  /** The delete of such a key is written at once, with an undo row. */
+  private static final int UNDEFERRED_KEY_BYTES = 300;
 
   private final SitePair sites = new SitePair(1, SMALL_QUEUE);
   private final CoreDeployment deployment = sites.deployment;
@@ -92,7 +97,7 @@ class ExactGroupsTest {
 
   @Test
   void repairThatDeletesLargeRecordsTakesSeveralEntries() {
-    List<String> keys = writeLargeRecords();
+    List<String> keys = writeLargeRecords(UNDEFERRED_KEY_BYTES);
     sites.runCut(
         () -> {
           sites.writeKeys(keys, null);
@@ -104,7 +109,7 @@ class ExactGroupsTest {
 
   @Test
   void streamedDeletesOfLargeRecordsAreLeftToTheRepair() {
-    List<String> keys = writeLargeRecords();
+    List<String> keys = writeLargeRecords(UNDEFERRED_KEY_BYTES);
     sites.runCut(() -> writeRandomValues(SitePair.createKeys("", 20_000, 8)));
     limitLink();
     deployment.simulator.runUntil(() -> !hasGap(0) && hasGap(63), CoreDeployment.TIMEOUT);
@@ -119,8 +124,50 @@ class ExactGroupsTest {
     assertDeletesAreBounded(keys);
   }
 
-  private List<String> writeLargeRecords() {
-    List<String> keys = SitePair.createKeys("{" + findKey(63) + "}", 24, 20);
+  @Test
+  void deletesOfAnUnrepairedGroupCopyNoRecord() {
+    List<String> keys = writeLargeRecords(20);
+    sites.runCut(
+        () -> {
+          sites.writeKeys(keys.subList(0, 12), null);
+          writeRandomValues(SitePair.createKeys("", 20_000, 8));
+        });
+    limitLink();
+    deployment.simulator.runUntil(() -> !hasGap(0) && hasGap(63), CoreDeployment.TIMEOUT);
+    sites.writeKeys(keys.subList(12, 24), null);
+
+    while (hasGap(63)) {
+      assertThat(measureUndoBytes()).isLessThan(LARGE_VALUE_BYTES);
+      assertThat(keys)
+          .allMatch(key -> sink.getStore().getMetadata(createKey(key)).recordBytes() > 0);
+      deployment.simulator.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(keys).noneMatch(key -> deployment.hasKey("b-1", key));
+    sites.assertConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void keyThatIsCreatedAgainSurvivesItsDeferredDelete(int delayMillis) {
+    String key = findKey(63);
+    sites.writeKeys(List.of(key), SitePair.createRecord(100));
+    sites.runCut(() -> writeRandomValues(SitePair.createKeys("", 20_000, 8)));
+    limitLink();
+    deployment.simulator.runUntil(() -> !hasGap(0) && hasGap(63), CoreDeployment.TIMEOUT);
+
+    deployment.deleteKey("a-1", key);
+    deployment.simulator.runFor(Duration.ofMillis(delayMillis));
+    deployment.writeKey("a-1", key);
+    assertThat(hasGap(63)).isTrue();
+
+    sites.assertConvergence();
+    assertThat(deployment.hasKey("b-1", key)).isTrue();
+    assertThat(deployment.getStatus("a-1").sinks().getFirst().fullsyncKeysSent()).isEqualTo(20_000);
+  }
+
+  private List<String> writeLargeRecords(int keyBytes) {
+    List<String> keys = SitePair.createKeys("{" + findKey(63) + "}", 24, keyBytes);
     for (String key : keys) {
       sites.writeKeys(List.of(key), SitePair.createRecord(LARGE_VALUE_BYTES));
     }

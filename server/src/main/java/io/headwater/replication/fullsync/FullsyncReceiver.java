@@ -16,6 +16,7 @@ import io.headwater.replication.session.InboundBatches;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplyCredit;
+import io.headwater.replication.stream.DeferredDeletes;
 import io.headwater.replication.stream.RepairTarget;
 import io.headwater.replication.stream.StatementApplier;
 import java.util.Arrays;
@@ -76,13 +77,16 @@ public final class FullsyncReceiver {
       throw new MalformedDataException(
           "Check has position=%s; expected %s".formatted(check.position(), target.getPosition()));
     }
-    boolean equal = context.getStore().summarizeLeaves(range).hash().equals(check.hash());
+    DeferredDeletes deletes = applier.getDeferredDeletes();
+    boolean equal = deletes.computeHash(range).equals(check.hash());
     if (!check.binding()) {
       sendCheckReply(check, equal ? null : List.of());
     } else if (equal) {
+      deletes.writeDeletes(range);
       target.recordEquality(range);
       sendCheckReply(check, null);
     } else {
+      deletes.dropDeletes(range);
       target.recordDifference(range);
       sendCheckReply(
           check,

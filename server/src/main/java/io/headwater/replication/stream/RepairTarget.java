@@ -22,6 +22,11 @@ public interface RepairTarget {
   /** Throws {@link MalformedDataException} unless the sender may repair {@code key}. */
   default void requireRepairable(Key key) {}
 
+  /** Returns whether {@link #recordEquality} publishes its range in the same entry. */
+  default boolean publishesOnEquality() {
+    return false;
+  }
+
   /** The hash of {@code range}, with its unpublished changes, equals the sender's. */
   void recordEquality(LeafRange range);
 

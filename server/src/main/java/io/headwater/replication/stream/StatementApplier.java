@@ -46,6 +46,7 @@ public final class StatementApplier {
   private final LeaderContext context;
   private final RepairTarget target;
   private final GroupRepairs repairs;
+  private final DeferredDeletes deferredDeletes;
   private final PartitionLeader leader;
   private final KeyReferences references;
 
@@ -59,17 +60,24 @@ public final class StatementApplier {
     this.context = context;
     this.target = target;
     this.repairs = new GroupRepairs(context);
+    this.deferredDeletes = new DeferredDeletes(context, target);
     this.leader = context.leader();
     this.references = references;
     this.recentKeys = new Key[Math.ceilDiv(references.getWindowSize(), PAGE_SIZE)][];
   }
 
+  public DeferredDeletes getDeferredDeletes() {
+    return deferredDeletes;
+  }
+
   /** Returns what applying {@code statements} to the corresponding {@code keys} reads. */
   public KeyReads listReads(List<Key> keys, List<Statement> statements) {
     KeyReads reads = new KeyReads();
+    boolean deferring = deferredDeletes.hasCapacity(statements.size());
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
-      reads.addKey(key, isDelta(statements.get(index)) || keepsPublishedState(key));
+      Statement statement = statements.get(index);
+      reads.addKey(key, isDelta(statement) || keepsRecord(key, statement, deferring));
     }
     return reads;
   }
@@ -80,9 +88,12 @@ public final class StatementApplier {
    */
   public long estimateKeptBytes(List<Key> keys, List<Statement> statements) {
     boolean exporting = context.state().incidents.export != null;
+    boolean deferring = deferredDeletes.hasCapacity(statements.size());
     List<Key> replacedKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
-      if ((exporting || !isDelta(statements.get(index))) && keepsPublishedState(keys.get(index))) {
+      Statement statement = statements.get(index);
+      if ((exporting || !isDelta(statement))
+          && keepsRecord(keys.get(index), statement, deferring)) {
         replacedKeys.add(keys.get(index));
       }
     }
@@ -111,14 +122,20 @@ public final class StatementApplier {
       keys.add(resolveKey(statement));
       rememberKey(keys.getLast(), statement, statement.version());
     }
-    prefetchKeys(keys, statements);
+    boolean deferring = deferredDeletes.hasCapacity(statements.size());
+    prefetchKeys(keys, statements, deferring);
     List<Result> results = computeStreamResults(stream, keys, statements);
     boolean complete = results != null;
     if (results != null) {
       long keptBytes = 0;
       for (Result result : results) {
         if (keptBytes <= MAX_KEPT_BYTES || !hasGap(result.key)) {
-          keptBytes += writeResult(result);
+          KeyState deferred = deferredDeletes.removeDelete(result.key);
+          if (deferred != null && deferred.metadata().version().isAfter(start)) {
+            // The result was computed from this delete of the same packet.
+            keptBytes += repairs.changeKey(result.key, deferred, null);
+          }
+          keptBytes += writeResult(result, deferring);
         }
       }
     } else {
@@ -142,8 +159,11 @@ public final class StatementApplier {
                 .formatted(statement.version(), position));
       }
     }
+    boolean deferring = deferredDeletes.hasCapacity(statements.size());
     prefetchKeys(
-        keys.subList(firstIndex, keys.size()), statements.subList(firstIndex, keys.size()));
+        keys.subList(firstIndex, keys.size()),
+        statements.subList(firstIndex, keys.size()),
+        deferring);
     long keptBytes = 0;
     int index = firstIndex;
     for (; index < keys.size() && keptBytes <= MAX_KEPT_BYTES; index++) {
@@ -153,7 +173,8 @@ public final class StatementApplier {
       Result result =
           computeResult(key, null, statements.get(index), baseVersions.get(index), position);
       if (result != null) {
-        keptBytes += writeResult(result);
+        var _ = deferredDeletes.removeDelete(key);
+        keptBytes += writeResult(result, deferring);
       } else if (!hasGap(key)) {
         openGap(position);
         return GAP_OPENED;
@@ -163,21 +184,19 @@ public final class StatementApplier {
   }
 
   /** Reads the record of a key that is replaced as a whole only if its metadata shows one. */
-  private void prefetchKeys(List<Key> keys, List<Statement> statements) {
+  private void prefetchKeys(List<Key> keys, List<Statement> statements, boolean deferring) {
     KeyReads reads = new KeyReads();
+    List<Key> replacedKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
-      reads.addKey(keys.get(index), isDelta(statements.get(index)));
+      Statement statement = statements.get(index);
+      reads.addKey(keys.get(index), isDelta(statement));
+      if (!isDelta(statement) && keepsRecord(keys.get(index), statement, deferring)) {
+        replacedKeys.add(keys.get(index));
+      }
     }
     leader.getPendingState().prefetchKeys(reads);
-    leader
-        .getPendingState()
-        .prefetchKeys(
-            reads.metadataKeys().stream()
-                .filter(
-                    key ->
-                        keepsPublishedState(key)
-                            && leader.getPendingState().getRecordBytes(key) > 0)
-                .toList());
+    replacedKeys.removeIf(key -> leader.getPendingState().getRecordBytes(key) == 0);
+    leader.getPendingState().prefetchKeys(replacedKeys);
   }
 
   /**
@@ -277,7 +296,12 @@ public final class StatementApplier {
   }
 
   /** Returns the size of the published state that the entry keeps for {@code result}. */
-  private long writeResult(Result result) {
+  private long writeResult(Result result, boolean deferring) {
+    if (isDeferred(result.key, result.statement, deferring)
+        && leader.getPendingState().getRecordBytes(result.key) > 0) {
+      deferredDeletes.addDelete(result.key, result.state);
+      return 0;
+    }
     byte[] delta = isDelta(result.statement) ? result.statement.payload() : null;
     if (hasGap(result.key)) {
       return repairs.changeKey(result.key, result.state, delta);
@@ -292,6 +316,19 @@ public final class StatementApplier {
 
   private boolean hasGap(Key key) {
     return target.hasGap(key.getSlotGroup());
+  }
+
+  /** {@code deferring} tells whether {@link #deferredDeletes} has capacity for the packet. */
+  private boolean isDeferred(Key key, Statement statement, boolean deferring) {
+    return deferring
+        && statement.kind() == Statement.Kind.DELETE
+        && keepsPublishedState(key)
+        && deferredDeletes.isDeferrable(key);
+  }
+
+  /** Returns whether {@code statement} needs an undo row for the key's record, if it has one. */
+  private boolean keepsRecord(Key key, Statement statement, boolean deferring) {
+    return keepsPublishedState(key) && !isDeferred(key, statement, deferring);
   }
 
   private boolean keepsPublishedState(Key key) {

@@ -35,6 +35,11 @@ public record StreamedGroups(LeaderContext context, InboundBatches batches)
   }
 
   @Override
+  public boolean publishesOnEquality() {
+    return true;
+  }
+
+  @Override
   public void recordEquality(LeafRange range) {
     ReplicationState state = context.state();
     if (!state.coverage.hasGap()) {

@@ -41,6 +41,7 @@ public final class ReducedLimits extends TransformingLoader {
           new Limit("replication.fullsync.SketchReader", "MAX_SINK_INDEX_BYTES", 256),
           new Limit("replication.lostwrites.LostTransactions", "PAGE_BYTES", 64),
           new Limit("replication.lostwrites.RestorePage", "MAX_ROW_COUNT", 1),
+          new Limit("replication.stream.DeferredDeletes", "MAX_KEY_COUNT", 2),
           new Limit("replication.stream.DivergentTombstones", "MAX_PAGE_HEAP_BYTES", 128),
           new Limit("replication.stream.StreamSender", "MAX_PACKET_RECORD_BYTES", 64),
           new Limit("storage.recent.RecentChanges", "MAX_CHUNK_BYTES", 16),
