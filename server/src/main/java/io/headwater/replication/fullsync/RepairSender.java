@@ -40,7 +40,7 @@ final class RepairSender {
    */
   private static final double CHUNK_SECONDS = 0.02;
 
-  private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
   private static final int MAX_LISTED_CHUNKS = 8;
 
