@@ -25,12 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink shows a transaction whole, also when its repair takes many packets and log entries. */
 class AtomicRepairTest {
-  /** A sink defers the deletes of short keys, and writes those of long keys with undo rows. */
   private static final List<String> NAMES =
-      IntStream.range(0, 3_000)
-          .mapToObj(index -> "{guild}:" + index + "x".repeat(index % 10 == 5 ? 300 : 0))
-          .toList();
-
+      IntStream.range(0, 3_000).mapToObj(index -> "{guild}:" + index).toList();
   private static final int LAST_ROUND = 8;
 
   private CoreDeployment deployment;

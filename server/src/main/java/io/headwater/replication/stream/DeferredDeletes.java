@@ -30,6 +30,9 @@ public final class DeferredDeletes {
   /** Keeps the deletes, and the entry that writes them, within the partition's share. */
   private static final int HEAP_BYTES_PER_KEY = 1280;
 
+  /** Keeps the tombstones of one publication at about half of their bound. */
+  private static final int TOMBSTONE_BOUND_BYTES_PER_KEY = 300;
+
   private final LeaderContext context;
   private final RepairTarget target;
   private final int maxKeyCount;
@@ -40,7 +43,12 @@ public final class DeferredDeletes {
     this.context = context;
     this.target = target;
     this.maxKeyCount =
-        Math.clamp(context.getConfig().heapShareBytes() / HEAP_BYTES_PER_KEY, 0, MAX_KEY_COUNT);
+        Math.clamp(
+            Math.min(
+                context.getConfig().heapShareBytes() / HEAP_BYTES_PER_KEY,
+                context.getConfig().tombstoneMaxBytes() / TOMBSTONE_BOUND_BYTES_PER_KEY),
+            0,
+            MAX_KEY_COUNT);
   }
 
   /** Returns whether a packet of {@code statementCount} statements may defer its deletes. */
