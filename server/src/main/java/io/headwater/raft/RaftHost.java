@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
@@ -27,12 +28,15 @@ public final class RaftHost implements Consensus {
 
   private final HostContext context;
   private final Disk disk;
+  private final Clock clock;
+  private final FailureDetector failureDetector;
   private final Set<Integer> startedGroupIds = ConcurrentHashMap.newKeySet();
   private final Int2ObjectLinkedOpenHashMap<GroupReplica> replicas =
       new Int2ObjectLinkedOpenHashMap<>();
   private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
   private volatile long maxRetainedBytes = Long.MAX_VALUE;
   private long tickCount;
+  private long lastTickNanos;
   private boolean closed;
 
   /**
@@ -51,17 +55,23 @@ public final class RaftHost implements Consensus {
     context = new HostContext(config, environment, snapshotExecutor, network, random);
     disk = environment.disk();
     context.freeBytes = disk.getFreeBytes();
+    clock = environment.clock();
+    lastTickNanos = clock.getNanoTime();
+    failureDetector =
+        new FailureDetector(
+            nodeId -> network.isMessageArriving(nodeId, Channel.RAFT), this::suspectNode);
     network.setReceiver(
         Channel.RAFT,
         new PeerNetwork.Receiver() {
           @Override
           public void onMessage(int senderNodeId, byte[] batch) {
+            failureDetector.recordMessage(senderNodeId);
             receiveBatch(senderNodeId, batch);
           }
 
           @Override
           public void onConnectionClosed(int senderNodeId) {
-            replicas.values().forEach(replica -> replica.voter.noteDisconnection(senderNodeId));
+            suspectNode(senderNodeId);
           }
         });
     network.setReceiver(Channel.SNAPSHOT, this::receiveBatch);
@@ -237,6 +247,12 @@ public final class RaftHost implements Consensus {
         });
   }
 
+  private void suspectNode(int nodeId) {
+    if (!closed) {
+      replicas.values().forEach(replica -> replica.voter.suspectLeader(nodeId));
+    }
+  }
+
   private void handleTick() {
     if (closed) {
       return;
@@ -248,7 +264,13 @@ public final class RaftHost implements Consensus {
     for (GroupReplica replica : replicas.values()) {
       replica.handleTick(heartbeatDue);
       unappliedBytes += replica.log.getUnappliedBytes();
+      if (replica.getRole() instanceof Follower follower) {
+        failureDetector.expectHeartbeats(follower.leaderNodeId);
+      }
     }
+    long nowNanos = clock.getNanoTime();
+    failureDetector.handleTick((nowNanos - lastTickNanos) / Ticks.PERIOD.toNanos() - 1);
+    lastTickNanos = nowNanos;
     context.updateBacklogLimit(unappliedBytes, replicas.size());
     // Entries for other nodes must never be the reason for which this node refuses writes.
     context.log.trimArchive(

@@ -11,10 +11,13 @@ final class Ticks {
   /** A follower that heard its leader this recently refuses pre-votes. */
   static final int LEADER_STICKINESS = 12;
 
-  /**
-   * As long as a lag of 2 s with a hung sink node allows, because busy machines delay heartbeats.
-   */
+  /** As long as a stall of 1 s allows, because busy machines delay heartbeats. */
   static final int LEADER_TIMEOUT = 16;
+
+  /** The same for a node without recent delays; see {@link FailureDetector}. */
+  static final int MIN_LEADER_TIMEOUT = 10;
+
+  static final int DELAY_HISTORY = 400;
 
   /** The wait of a replica that knows no leader, or has voted. */
   static final int MIN_ELECTION_TIMEOUT = 16;

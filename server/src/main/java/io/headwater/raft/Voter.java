@@ -3,6 +3,7 @@ package io.headwater.raft;
 import io.headwater.raft.Message.VoteRequest;
 import io.headwater.raft.Message.VoteResponse;
 import io.headwater.wal.GroupLog;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,23 @@ import org.jspecify.annotations.Nullable;
 final class Voter {
   private static final int MAX_TIMEOUT_MULTIPLIER = 8;
 
+  /** The time between the campaigns of followers whose logs are longer than a candidate's. */
+  private static final Duration EARLY_SUCCESSOR_INTERVAL = Duration.ofMillis(15);
+
+  private record RefusedPreVote(int candidateNodeId, long term, VoteRequest request) {}
+
   private final GroupReplica replica;
   private int ticksUntilElection;
   private int ticksSinceLeaderContact;
   private boolean timerResetPending;
   private boolean lossAccepted;
+
+  /** Whether this replica has granted a pre-vote since it last heard a leader. */
+  private boolean preVoteGranted;
+
+  /** A candidate may notice the leader's failure first. It is answered again if this one does. */
+  private @Nullable RefusedPreVote refusedPreVote;
+
   private @Nullable ElectionFailure electionFailure;
 
   /** Elections that timed out since the last leader; slow disks need longer ones. */
@@ -34,35 +47,71 @@ final class Voter {
   void noteLeaderContact() {
     ticksSinceLeaderContact = 0;
     timerResetPending = true;
+    preVoteGranted = false;
+    refusedPreVote = null;
     noteLeaderElected();
   }
 
   /**
-   * Skips the election timeout if {@code nodeId} is the leader, whose process has probably exited.
-   * If it has not, the replicas that still hear it refuse the pre-vote.
+   * Skips the election timeout if {@code nodeId} is the leader, whose process has probably exited
+   * or hangs. If it does not, the replicas that still hear it refuse the pre-vote.
    */
-  void noteDisconnection(int nodeId) {
-    if (replica.getRole() instanceof Follower follower && follower.leaderNodeId == nodeId) {
-      ticksSinceLeaderContact = Ticks.LEADER_STICKINESS;
-      scheduleSuccession(nodeId, 1);
+  void suspectLeader(int nodeId) {
+    if (!(replica.getRole() instanceof Follower follower) || follower.leaderNodeId != nodeId) {
+      return;
     }
+    ticksSinceLeaderContact = Ticks.LEADER_STICKINESS;
+    scheduleSuccession(nodeId, 1);
+    RefusedPreVote refused = refusedPreVote;
+    refusedPreVote = null;
+    if (refused != null) {
+      handleVoteRequest(refused.candidateNodeId, refused.term, refused.request);
+    } else if (getSuccessionRank(nodeId) == 0) {
+      campaignEarly(follower);
+    }
+  }
+
+  /** The first successor campaigns after {@code firstTicks}. */
+  private void scheduleSuccession(int leaderNodeId, int firstTicks) {
+    int ticks = firstTicks + getSuccessionRank(leaderNodeId) * Ticks.SUCCESSOR_INTERVAL;
+    setTimer(ticks, ticks);
   }
 
   /**
    * The other voters campaign one after another, in an order that varies with the group, which
-   * avoids split votes and spreads the leaders. The first does so after {@code firstTicks}.
+   * avoids split votes and spreads the leaders.
    */
-  private void scheduleSuccession(int leaderNodeId, int firstTicks) {
+  private int getSuccessionRank(int leaderNodeId) {
     List<Integer> voters = replica.getMembership().voters();
     int index = voters.indexOf(replica.context.localNodeId);
     int leaderIndex = voters.indexOf(leaderNodeId);
     int successorIndex = leaderIndex >= 0 && leaderIndex < index ? index - 1 : index;
     int successorCount = Math.max(1, leaderIndex < 0 ? voters.size() : voters.size() - 1);
-    int ticks =
-        firstTicks
-            + Math.floorMod(successorIndex - replica.groupId, successorCount)
-                * Ticks.SUCCESSOR_INTERVAL;
-    setTimer(ticks, ticks);
+    return Math.floorMod(successorIndex - replica.groupId, successorCount);
+  }
+
+  /** Campaigns before this replica's turn, unless it has supported another candidate. */
+  private void campaignEarly(Follower follower) {
+    if (replica.hasRole(follower)
+        && !replica.isStopped()
+        && !hasLiveLeader()
+        && !preVoteGranted
+        && replica.canServe()) {
+      startPreVote();
+    }
+  }
+
+  /** Called when this replica, whose leader has failed, answers a pre-vote. */
+  private void adjustSuccession(Follower follower, boolean granted, int logOrder) {
+    if (granted && !preVoteGranted) {
+      preVoteGranted = true;
+      // The candidate syncs its term before it asks for votes.
+      ticksUntilElection = Math.max(ticksUntilElection, Ticks.SUCCESSOR_INTERVAL + 1);
+    } else if (logOrder < 0) {
+      int predecessorCount = Math.max(0, getSuccessionRank(follower.leaderNodeId) - 1);
+      replica.context.scheduler.schedule(
+          EARLY_SUCCESSOR_INTERVAL.multipliedBy(predecessorCount), () -> campaignEarly(follower));
+    }
   }
 
   void resetElectionTimer() {
@@ -158,6 +207,11 @@ final class Voter {
       if (granted && logOrder == 0 && replica.isRecovering() && isPreferredLeader()) {
         granted = false;
         ticksUntilElection = Math.min(ticksUntilElection, 1);
+      }
+      if (hasLiveLeader()) {
+        refusedPreVote = new RefusedPreVote(candidateNodeId, term, request);
+      } else if (replica.getRole() instanceof Follower follower) {
+        adjustSuccession(follower, granted, logOrder);
       }
     } else {
       granted &= log.getVotedFor() == GroupLog.NO_VOTE || log.getVotedFor() == candidateNodeId;

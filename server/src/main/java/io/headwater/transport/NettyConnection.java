@@ -68,6 +68,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Netw
   }
 
   @Override
+  public boolean isMessageArriving() {
+    return incomingMessage != null;
+  }
+
+  @Override
   public boolean hasSentTlsData() {
     return channel != null && channel.isActive() && certifiedSite != null;
   }

@@ -31,6 +31,11 @@ public interface Network {
      */
     @Nullable String getCertifiedSite();
 
+    /** Returns whether a part of a message has arrived, but not the rest. */
+    default boolean isMessageArriving() {
+      return false;
+    }
+
     /** Returns whether a TLS handshake has started, which takes kilobytes in each direction. */
     default boolean hasSentTlsData() {
       return false;

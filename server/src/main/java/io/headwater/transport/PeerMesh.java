@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A {@link MalformedDataException} from a receiver closes the connection of that message.
  */
 public final class PeerMesh implements PeerNetwork {
-  static final Duration TICK_PERIOD = Duration.ofMillis(250);
+  static final Duration TICK_PERIOD = Duration.ofMillis(125);
 
   /** The bound of one channel's queue to one node. */
   static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -40,7 +40,7 @@ public final class PeerMesh implements PeerNetwork {
   private static final long MAX_SUBMITTED_BYTES = 128 << 20;
 
   private static final int SUBMISSION_OVERHEAD_BYTES = 64;
-  private static final int HANDSHAKE_TIMEOUT_TICKS = 20;
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 40;
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMesh.class);
 
   private final String siteName;
@@ -57,6 +57,7 @@ public final class PeerMesh implements PeerNetwork {
   private volatile int highestRefusedNodeId = -1;
   private volatile boolean expectsAnnouncements;
   private volatile Set<Integer> unforwardableNodeIds = Set.of();
+  private volatile Set<Integer> stalledNodeIds = Set.of();
   private final AtomicBoolean silent = new AtomicBoolean();
 
   /** Creates a mesh that can send once it has addresses, and receives after {@link #listen}. */
@@ -138,6 +139,18 @@ public final class PeerMesh implements PeerNetwork {
   @Override
   public boolean isForwardingFailing(int nodeId) {
     return unforwardableNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean isForwardingStalled(int nodeId) {
+    return stalledNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public boolean isMessageArriving(int nodeId, Channel channel) {
+    Peer peer = peers.get(nodeId);
+    InboundConnection inbound = peer == null ? null : peer.inbound.get(channel);
+    return inbound != null && inbound.connection.isMessageArriving();
   }
 
   @Override
@@ -239,15 +252,20 @@ public final class PeerMesh implements PeerNetwork {
   /** Other sites avoid a gateway that cannot forward, so no message would reopen its connection. */
   private void retryFailedForwarding() {
     Set<Integer> failedNodeIds = new LinkedHashSet<>();
+    Set<Integer> overdueNodeIds = new LinkedHashSet<>();
     peers.forEach(
         (nodeId, peer) -> {
           PeerSender sender = peer.senders.get(Channel.FORWARD);
+          if (sender != null && sender.isStalled()) {
+            overdueNodeIds.add(nodeId);
+          }
           if (sender != null && sender.hasFailed()) {
             failedNodeIds.add(nodeId);
             sender.openConnection();
           }
         });
     unforwardableNodeIds = failedNodeIds;
+    stalledNodeIds = overdueNodeIds;
   }
 
   private static final class Peer {

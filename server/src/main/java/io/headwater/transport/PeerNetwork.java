@@ -36,6 +36,22 @@ public interface PeerNetwork {
   }
 
   /**
+   * Returns whether {@link Channel#FORWARD} fails towards {@code nodeId}, or has an overdue
+   * acknowledgement. Thread-safe.
+   */
+  default boolean isForwardingStalled(int nodeId) {
+    return false;
+  }
+
+  /**
+   * Returns whether a part of a message from {@code nodeId} has arrived on {@code channel}, but not
+   * the rest. Call it on the consensus scheduler.
+   */
+  default boolean isMessageArriving(int nodeId, Channel channel) {
+    return false;
+  }
+
+  /**
    * Returns whether this node exchanges announcements with others, and none has sent a message
    * since the last call. Thread-safe.
    */

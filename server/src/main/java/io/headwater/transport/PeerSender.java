@@ -23,12 +23,15 @@ final class PeerSender implements Network.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSender.class);
 
   /** Timeouts count ticks, not time, so that a pause of this process does not expire them. */
-  private static final int HANDSHAKE_TIMEOUT_TICKS = 4;
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 8;
 
-  private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 8;
+  private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 16;
+
+  /** The receiver acknowledges in each of its ticks, so it has missed at least two. */
+  private static final int STALL_TICKS = 4;
 
   /** A message is acknowledged only once complete, so each of these extends the timeout. */
-  private static final int MIN_BYTES_PER_TICK = 1 << 20;
+  private static final int MIN_BYTES_PER_TICK = 512 << 10;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 32;
   private static final long MIN_BACKOFF_MILLIS = 10;
@@ -115,6 +118,7 @@ final class PeerSender implements Network.Listener {
       connection = null;
     }
     accepted = false;
+    silentTickCount = 0;
     waitingMessages.clear();
     waitingBytes = 0;
   }
@@ -176,13 +180,18 @@ final class PeerSender implements Network.Listener {
     return failed;
   }
 
+  /** Returns whether the connection has failed, or an acknowledgement is overdue. */
+  boolean isStalled() {
+    return failed
+        || silentTickCount >= STALL_TICKS + largestUnacknowledgedBytes / MIN_BYTES_PER_TICK;
+  }
+
   /** Does nothing if there is a connection, or during the backoff. */
   void openConnection() {
     if (connection == null && !backingOff) {
       sentCount = 0;
       acknowledgedCount = 0;
       largestUnacknowledgedBytes = 0;
-      silentTickCount = 0;
       connection = network.connect(address, scheduler, this);
       connection.send(handshake.get().encode());
     }

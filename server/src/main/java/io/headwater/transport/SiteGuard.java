@@ -16,7 +16,7 @@ public final class SiteGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteGuard.class);
 
   /** 10 s. A running member connects to each unreachable member at least every 2 s. */
-  private static final int CONFLICT_TIMEOUT_TICKS = 40;
+  private static final int CONFLICT_TIMEOUT_TICKS = 80;
 
   private volatile long siteId = NO_SITE_ID;
   private volatile boolean conflict;
