@@ -24,7 +24,22 @@ The highest lag in seconds, at a quarter of the link's capacity, with one seed:
 | 1,000 ms | 2.6 | 11.3 to 12.8 | 2.8 to 3.2 |
 | 1,400 ms | 18.4 | 16.9 to 17.4 | 4.9 to 5.3 |
 
-## What remains
+## A much longer path
 
-The bound is missed from a round trip of about 1 s. The sender learns of the change one round trip late, and its window then needs several more to grow.
-The 18.4 s were not diagnosed; an earlier version measured 8.3 s there. Expected failure: `LinkPacingTest.keepsTheDelayWithinTwoSecondsOnAMuchLongerPath`.
+- **Causes.** The step of the delay counted as a queue until the next drain, and a queue above 0.8 s is never drained. The gap in the acknowledgements also
+  made the sender dial another gateway, and it moved there although the first had answered again. The new connection began with 8 KiB.
+  The share of each cause in the 18.4 s was not isolated.
+- **Fixes.** On an uncongested path, a step of 240 ms or more that then stays constant becomes the base delay at once, and the window keeps its rate.
+  A fallback gateway is dropped when the current one answers again.
+- **Failed.** Freezing the window while a step is evaluated hid a stall from `DelayWindowTest`, so the rate is restored afterwards instead.
+  A least step of 300 ms left 1.7 to 2.1 s at round trips of 700 and 750 ms.
+  Without a limit on the spacing of the chunks, idle connections took the queue of busy ones for a step, about three times per seed of `RelayTest`.
+- **Also found.** One heartbeat that a paused sink had delayed shrank an unused window from 4.6 MB to 2 KiB, in 3 of 8 seeds of
+  `deliversEachBurstWithinTwoSeconds`. An unused window now at most halves per interval.
+- **Test.** `LinkPacingTest.keepsTheDelayWithinTwoSecondsOnAMuchLongerPath`
+
+| New round trip, ms | 600 | 700 | 1,000 | 1,400 | 2,000 |
+|---|--:|--:|--:|--:|--:|
+| Highest delivery delay with 1 to 60 ms of jitter, s | 0.6 to 1.5 | 0.7 to 0.8 | 1.1 to 1.2 | 1.8 to 2.0 | 3.4 to 3.6 |
+
+The sender learns of the change one round trip late, and what it has held back then takes half of another. The reported lag includes the way back too.

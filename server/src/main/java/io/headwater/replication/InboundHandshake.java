@@ -73,6 +73,7 @@ final class InboundHandshake {
         () -> {
           hello = createHello(received.history());
           channel.sendMessage(hello);
+          channel.getLink().flushPackets();
         });
   }
 

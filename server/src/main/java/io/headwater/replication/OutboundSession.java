@@ -75,6 +75,7 @@ final class OutboundSession {
     this.liveness = new StreamLiveness(context, window.getLink());
 
     window.sendMessage(new SourceMessage.Open(context.state().history, resetId, joining));
+    window.getLink().flushPackets();
   }
 
   long getSessionId() {
@@ -275,6 +276,7 @@ final class OutboundSession {
         new Streaming(
             stream, new Fullsync(context, window, stream, sink.getRequests()), startOffset);
     runTick();
+    window.getLink().flushPackets();
   }
 
   private boolean isInQueue(SinkMessage.Hello received) {

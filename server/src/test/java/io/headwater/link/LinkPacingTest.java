@@ -6,7 +6,6 @@ import io.headwater.link.LinkLoad.Result;
 import io.headwater.link.LinkLoad.Sender;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.simulation.Seeds;
-import io.headwater.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -89,12 +88,10 @@ class LinkPacingTest {
     assertThat(measureMaxLagSeconds(600, jitterMillis)).isLessThan(2);
   }
 
-  @Test
-  void keepsTheDelayWithinTwoSecondsOnAMuchLongerPath() {
-    double maxLagSeconds = measureMaxLagSeconds(1400, 1);
-
-    ExpectedFailure.assertStillFails(
-        31, "maxLagSeconds", () -> assertThat(maxLagSeconds).as("maxLagSeconds").isLessThan(2));
+  @ParameterizedTest
+  @CsvSource({"750, 60", "1000, 1", "1000, 30", "1000, 60", "1400, 1", "1400, 15"})
+  void keepsTheDelayWithinTwoSecondsOnAMuchLongerPath(int roundTripMillis, int jitterMillis) {
+    assertThat(measureMaxLagSeconds(roundTripMillis, jitterMillis)).isLessThan(2);
   }
 
   /** Changes the latency of a link that carries a quarter of its capacity. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.runtime.Scheduler;
-import io.headwater.testing.ExpectedFailure;
 import io.headwater.transport.Network;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,18 +42,17 @@ class HungNodeLagTest {
                     .toList()));
   }
 
-  @Test
-  void staysWithinTwoSecondsAfterASilentCutBetweenTwoSinkNodes() {
-    Consumer<CoreDeployment> fault =
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void staysWithinTwoSecondsAfterASilentCutBetweenTwoSinkNodes(long seed) {
+    assertLagWithinTwoSeconds(
+        seed,
         deployment -> {
           // The other source nodes then lead partitions that their gateways must forward.
           deployment.crashNode("a-3");
           deployment.simulator.runFor(Duration.ofSeconds(10));
           deployment.network.partition(List.of("b-2"), List.of("b-3"));
-        };
-
-    ExpectedFailure.assertStillFails(
-        209, "maxLagSeconds", () -> assertLagWithinTwoSeconds(1, fault));
+        });
   }
 
   /** Announcements still arrive, so the gateway knows every leader. */
@@ -131,7 +128,7 @@ class HungNodeLagTest {
 
     fault.accept(deployment);
     double maxLagSeconds = 0;
-    for (int index = 0; index < 300; index++) {
+    for (int index = 0; index < 600; index++) {
       deployment.writeKey("a-1", "key:" + index);
       deployment.simulator.runFor(Duration.ofMillis(10));
       maxLagSeconds =

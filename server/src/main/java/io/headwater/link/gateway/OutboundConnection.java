@@ -2,6 +2,7 @@ package io.headwater.link.gateway;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkConfig;
 import io.headwater.link.gateway.LinkProtocol.Status;
 import io.headwater.link.pacing.DelayWindow;
@@ -11,7 +12,7 @@ import io.headwater.transport.Refusals;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 
 /** One connection to a gateway, which sends frames as paced chunks. Runs on the I/O scheduler. */
 final class OutboundConnection implements Network.Listener {
@@ -45,6 +46,12 @@ final class OutboundConnection implements Network.Listener {
 
   /** A healthy gateway's statuses are at most two of its ticks apart. */
   private static final long MAX_STATUS_INTERVAL_NANOS = 520_000_000;
+
+  /** A connection is busy if an acknowledgement is expected this soon after the last message. */
+  private static final long MAX_BUSY_INTERVAL_NANOS = 100_000_000;
+
+  /** Another gateway is then dialed after this silence, which covers one TCP retransmission. */
+  private static final long MAX_BUSY_SILENCE_NANOS = 320_000_000;
 
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
@@ -149,16 +156,34 @@ final class OutboundConnection implements Network.Listener {
   }
 
   boolean isUnresponsive() {
-    Duration remaining = getTimeUntilUnresponsive();
-    return remaining != null && remaining.isZero();
+    return silentTickCount >= UNRESPONSIVE_TICKS && getTimeUntilUnresponsive().isZero();
   }
 
-  /** Returns null unless the gateway has missed a tick. */
-  @Nullable Duration getTimeUntilUnresponsive() {
-    return silentTickCount < UNRESPONSIVE_TICKS
-        ? null
-        : Duration.ofNanos(
-            Math.max(0, lastMessageNanos + MAX_STATUS_INTERVAL_NANOS - node.clock().getNanoTime()));
+  Duration getTimeUntilUnresponsive() {
+    return getTimeUntil(lastMessageNanos + MAX_STATUS_INTERVAL_NANOS);
+  }
+
+  /** Returns whether a status or an acknowledgement of the gateway is overdue. */
+  boolean isSuspected() {
+    return getTimeUntilSuspected().isZero();
+  }
+
+  Duration getTimeUntilSuspected() {
+    OptionalLong expectedNanos = window.findExpectedAcknowledgementNanos();
+    boolean busy =
+        expectedNanos.isPresent()
+            && expectedNanos.getAsLong() - lastMessageNanos < MAX_BUSY_INTERVAL_NANOS;
+    // A queue in either direction delays acknowledgements unpredictably.
+    boolean congested =
+        window.isCongested()
+            || site.received().getBottleneck(node.clock().getNanoTime()) == Bottleneck.LINK;
+    return busy && !congested
+        ? getTimeUntil(lastMessageNanos + MAX_BUSY_SILENCE_NANOS)
+        : getTimeUntilUnresponsive();
+  }
+
+  private Duration getTimeUntil(long timeNanos) {
+    return Duration.ofNanos(Math.max(0, timeNanos - node.clock().getNanoTime()));
   }
 
   /** Returns whether this attempt's TLS handshake probably still uses the link. */

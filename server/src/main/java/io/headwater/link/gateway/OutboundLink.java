@@ -1,6 +1,7 @@
 package io.headwater.link.gateway;
 
 import io.headwater.link.Bottleneck;
+import io.headwater.link.LinkConfig;
 import io.headwater.link.LinkFailure;
 import io.headwater.link.RoutedPacket;
 import io.headwater.link.SiteLink.Traffic;
@@ -13,6 +14,7 @@ import io.headwater.link.pacing.SessionArbiter;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -186,9 +188,9 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
       pump.getConnection().handleTick();
     }
-    Duration remaining = pump == null ? null : pump.getConnection().getTimeUntilUnresponsive();
-    if (remaining != null) {
-      node.ioScheduler().schedule(remaining, this::dialIfUnresponsive);
+    Duration remaining = pump == null ? null : pump.getConnection().getTimeUntilSuspected();
+    if (remaining != null && remaining.compareTo(LinkConfig.TICK_PERIOD) < 0) {
+      node.ioScheduler().schedule(remaining, this::dialIfSuspected);
     }
     backlogShare += ((queue.isBacklogged() ? 1 : 0) - backlogShare) * BACKLOG_WEIGHT_PER_TICK;
     publishPathState();
@@ -288,8 +290,12 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
         // Its packets are lost, and the new connection number restarts the sessions at once.
         pump.getConnection()
             .onClose("it reaches no leader, while " + connection.getAddress() + " does");
-      } else if (pump.getConnection().isUnresponsive()) {
-        node.ioScheduler().schedule(REPLACEMENT_DELAY, this::replaceUnresponsiveGateway);
+      } else if (pump.getConnection().isSuspected()) {
+        Duration remaining = pump.getConnection().getTimeUntilUnresponsive();
+        node.ioScheduler()
+            .schedule(
+                Collections.max(List.of(remaining, REPLACEMENT_DELAY)),
+                this::replaceUnresponsiveGateway);
       }
       advance();
     }
@@ -302,15 +308,17 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     }
   }
 
+  /** A new connection starts with a small window, so a gateway that answers again is kept. */
   private boolean isUselessReplacement(OutboundConnection connection) {
     return pump != null
-        && !pump.getConnection().isUnresponsive()
+        && !pump.getConnection().isSuspected()
         && connection.getUnroutableCount()
-            >= Math.max(1, pump.getConnection().getUnroutableCount());
+            >= Math.max(
+                dialer.isPreferred(connection) ? 1 : 0, pump.getConnection().getUnroutableCount());
   }
 
-  private void dialIfUnresponsive() {
-    if (pump != null && successor == null && pump.getConnection().isUnresponsive()) {
+  private void dialIfSuspected() {
+    if (pump != null && successor == null && pump.getConnection().isSuspected()) {
       dialer.dialOtherGateway(pump.getConnection());
     }
   }
@@ -365,6 +373,10 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private void advance() {
     if (pump == null) {
       return;
+    }
+    if (successor != null && isUselessReplacement(successor)) {
+      successor.close();
+      successor = null;
     }
     if (successor != null && pump.isFlushed()) {
       pump.close();

@@ -8,24 +8,30 @@ import io.headwater.link.SiteLink;
 import io.headwater.link.pacing.CapUsage;
 import io.headwater.transport.Network;
 import io.headwater.transport.PeerNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Brings received packets to their partitions' leaders, and owns {@link
- * PeerNetwork.Channel#FORWARD}. A packet is forwarded at most once. Thread-safe.
+ * PeerNetwork.Channel#FORWARD}. A packet is forwarded at most once, or twice if the gateway's
+ * connection to the leader is stalled: another node then routes it. Thread-safe.
  *
  * <pre>
  * packets:        version:u8 | 0:u8 | remoteSite:string | packets in {@link ForwardCodec}'s encoding
  * drain request:  version:u8 | 1:u8
  * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
  * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
+ * unrouted packets: like packets, with type 4
  * </pre>
  *
  * <p>An empty list of packets states that packets of that site wait on their way to the sender.
@@ -37,6 +43,7 @@ final class PacketRouter {
   private static final int DRAIN_REQUEST = 1;
   private static final int CAP_USAGE = 2;
   private static final int REPAIR_BACKLOG = 3;
+  private static final int UNROUTED_PACKETS = 4;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** The bound of forwarded messages that wait for a decode scheduler. */
@@ -61,6 +68,9 @@ final class PacketRouter {
   private final PacingListener pacingListener;
   private final AtomicLong waitingBytes = new AtomicLong();
 
+  /** By partition. A leader that is cut off from this node expires, but may still lead. */
+  private final AtomicIntegerArray lastLeaders;
+
   PacketRouter(
       PeerNetwork peers,
       int partitionCount,
@@ -74,24 +84,63 @@ final class PacketRouter {
     this.leaders = leaders;
     this.receiver = receiver;
     this.pacingListener = pacingListener;
+    lastLeaders = new AtomicIntegerArray(partitionCount);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      lastLeaders.set(partition, -1);
+    }
     peers.setReceiver(PeerNetwork.Channel.FORWARD, this::handlePeerMessage);
   }
 
   /** Forwards each of {@code packets} that another node leads, and delivers the rest. */
   void routePackets(String remoteSite, List<Packet> packets) {
+    packets.forEach(this::validatePartition);
+    Map<Boolean, List<Packet>> packetsByStall =
+        packets.stream().collect(Collectors.partitioningBy(this::isPathStalled));
+    sendToLeaders(remoteSite, packetsByStall.getOrDefault(false, List.of()));
+    List<Packet> stalledPackets = packetsByStall.getOrDefault(true, List.of());
+    int intermediate = stalledPackets.isEmpty() ? -1 : findIntermediateNode();
+    if (intermediate < 0) {
+      sendToLeaders(remoteSite, stalledPackets);
+    } else {
+      sendPackets(remoteSite, stalledPackets, UNROUTED_PACKETS, _ -> intermediate);
+    }
+  }
+
+  private boolean isPathStalled(Packet packet) {
+    int leader = leaders.applyAsInt(packet.partition());
+    if (leader >= 0) {
+      lastLeaders.lazySet(packet.partition(), leader);
+    }
+    return peers.isForwardingStalled(lastLeaders.get(packet.partition()));
+  }
+
+  /** Returns a node that this one can forward to, or -1. */
+  private int findIntermediateNode() {
+    return countLeaders().keySet().stream()
+        .filter(nodeId -> nodeId != peers.getLocalNodeId() && !peers.isForwardingStalled(nodeId))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private void sendToLeaders(String remoteSite, List<Packet> packets) {
+    sendPackets(remoteSite, packets, PACKETS, leaders);
+  }
+
+  /** {@code receivers} maps a partition to a node, or to -1, which means the local one. */
+  private void sendPackets(
+      String remoteSite, List<Packet> packets, int type, IntUnaryOperator receivers) {
     Map<Integer, ByteWriter> batches = new TreeMap<>();
     for (Packet packet : packets) {
-      validatePartition(packet);
-      int leader = leaders.applyAsInt(packet.partition());
-      if (leader < 0 || leader == peers.getLocalNodeId()) {
+      int nodeId = receivers.applyAsInt(packet.partition());
+      if (nodeId < 0 || nodeId == peers.getLocalNodeId()) {
         receiver.onPacket(remoteSite, packet);
       } else {
         ByteWriter batch =
-            batches.computeIfAbsent(leader, _ -> startMessage(PACKETS).writeString(remoteSite));
+            batches.computeIfAbsent(nodeId, _ -> startMessage(type).writeString(remoteSite));
         ForwardCodec.writePacket(packet, batch);
         if (batch.getLength() >= MAX_BATCH_BYTES) {
-          forwardBatch(leader, batch);
-          batches.remove(leader);
+          forwardBatch(nodeId, batch);
+          batches.remove(nodeId);
         }
       }
     }
@@ -171,7 +220,15 @@ final class PacketRouter {
       case REPAIR_BACKLOG ->
           pacingListener.onRepairBacklog(
               nodeId, findSite(reader.readString()), reader.readVarintAsInt() / 1000.0);
-      case PACKETS -> submitForwardedPackets(reader.readString(), reader);
+      case PACKETS, UNROUTED_PACKETS -> {
+        String remoteSite = reader.readString();
+        submitForwardedPackets(
+            remoteSite,
+            reader,
+            type == PACKETS
+                ? packets -> packets.forEach(packet -> receiver.onPacket(remoteSite, packet))
+                : packets -> sendToLeaders(remoteSite, packets));
+      }
       default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
     }
   }
@@ -184,7 +241,8 @@ final class PacketRouter {
     return site;
   }
 
-  private void submitForwardedPackets(String remoteSite, ByteReader reader) {
+  private void submitForwardedPackets(
+      String remoteSite, ByteReader reader, Consumer<List<Packet>> handler) {
     SiteContext site = findSite(remoteSite);
     int byteCount = reader.getBuffer().length;
     if (reader.getRemaining() == 0) {
@@ -195,18 +253,21 @@ final class PacketRouter {
           .execute(
               () -> {
                 waitingBytes.addAndGet(-byteCount);
-                deliverForwardedPackets(remoteSite, reader);
+                deliverForwardedPackets(remoteSite, reader, handler);
               });
     }
   }
 
-  private void deliverForwardedPackets(String remoteSite, ByteReader reader) {
+  private void deliverForwardedPackets(
+      String remoteSite, ByteReader reader, Consumer<List<Packet>> handler) {
     try {
+      List<Packet> packets = new ArrayList<>();
       while (reader.getRemaining() > 0) {
         Packet packet = ForwardCodec.readPacket(reader);
         validatePartition(packet);
-        receiver.onPacket(remoteSite, packet);
+        packets.add(packet);
       }
+      handler.accept(packets);
     } catch (MalformedDataException exception) {
       LOGGER.warn("dropped packets forwarded from {}: {}", remoteSite, exception.getMessage());
     }

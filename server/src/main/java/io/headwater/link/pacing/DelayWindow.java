@@ -3,6 +3,7 @@ package io.headwater.link.pacing;
 import io.headwater.binary.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 
 /**
  * The congestion window of one connection. It keeps the link's queue at a target delay, so that the
@@ -63,6 +64,13 @@ public final class DelayWindow {
 
   private static final int MIN_PAUSE_SAMPLE_COUNT = 5;
 
+  /** The limits of {@link #detectStep}. A smaller step may be another connection's queue. */
+  private static final long MIN_STEP_NANOS = 240_000_000;
+
+  private static final int MIN_STEP_SLOPE = 4;
+  private static final long MIN_STEP_DURATION_NANOS = 100_000_000;
+  private static final long MAX_STEP_JITTER_NANOS = 80_000_000;
+
   /** The time over which the delivery rate is averaged. */
   private static final double DELIVERY_AVERAGE_NANOS = 1e9;
 
@@ -102,6 +110,14 @@ public final class DelayWindow {
   private LongSummaryStatistics pauseDelayNanos = new LongSummaryStatistics();
 
   private long pauseStartNanos;
+
+  /** The range of the delays since a step that is not evaluated yet. */
+  private LongSummaryStatistics stepDelayNanos = new LongSummaryStatistics();
+
+  private long stepStartNanos;
+  private double bytesPerNanoBeforeStep;
+  private long lastDelayNanos;
+  private long lastSendNanos;
 
   /**
    * The round trip without a queue that {@link PathHistory} has implied; 0 after the first base
@@ -183,6 +199,13 @@ public final class DelayWindow {
     return roundTripNanos;
   }
 
+  /** Returns when the next acknowledgement is expected, or no value if no chunk is in flight. */
+  public OptionalLong findExpectedAcknowledgementNanos() {
+    return sentChunks.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(sentChunks.element().sendNanos + (long) roundTripNanos);
+  }
+
   public long getQueueDelayNanos() {
     return queueDelayNanos;
   }
@@ -219,11 +242,13 @@ public final class DelayWindow {
       long estimateNanos = history.estimateQueueDelay(site, sampleNanos, nowNanos);
       assumedRoundTripNanos = sampleNanos - estimateNanos;
       previousBaseNanos = delayNanos - estimateNanos;
+      lastDelayNanos = delayNanos;
     }
     // The estimate takes all of the excess for a forward queue, so later round trips bound it.
     previousBaseNanos =
         Math.max(previousBaseNanos, delayNanos - Math.max(0, sampleNanos - assumedRoundTripNanos));
     detectLongerPath(chunk, delayNanos);
+    detectStep(chunk, delayNanos, sampleNanos);
     recordDelivery(chunk, delayNanos, nowNanos);
     history.recordSample(site, sampleNanos, delayNanos - getBaseNanos(), nowNanos);
     // After a stall, roundTripNanos is seconds too high. Without this limit, one drain would last
@@ -289,6 +314,44 @@ public final class DelayWindow {
     }
   }
 
+  /**
+   * Takes a step of the delay on an uncongested path as a new route, unless the delay then changes:
+   * it falls after a stall, and rises after a loss of capacity. The window keeps its rate, because
+   * growing to a much longer round trip takes several of them (journal/bug-031-change-of-delay.md).
+   */
+  private void detectStep(SentChunk chunk, long delayNanos, long sampleNanos) {
+    long increaseNanos = delayNanos - lastDelayNanos;
+    long spacingNanos = chunk.sendNanos - lastSendNanos;
+    lastDelayNanos = delayNanos;
+    lastSendNanos = chunk.sendNanos;
+    if (stepDelayNanos.getCount() == 0) {
+      // Between chunks that are far apart, a queue can grow by as much.
+      if (increaseNanos < Math.max(MIN_STEP_NANOS, MIN_STEP_SLOPE * spacingNanos)
+          || isCongested()) {
+        return;
+      }
+      stepStartNanos = chunk.sendNanos;
+      bytesPerNanoBeforeStep = windowBytes / roundTripNanos;
+    }
+    stepDelayNanos.accept(delayNanos);
+    long rangeNanos = stepDelayNanos.getMax() - stepDelayNanos.getMin();
+    long durationNanos = chunk.sendNanos - stepStartNanos;
+    if (rangeNanos <= MAX_STEP_JITTER_NANOS) {
+      if (stepDelayNanos.getCount() < MIN_PAUSE_SAMPLE_COUNT
+          || durationNanos < Math.max(MIN_STEP_DURATION_NANOS, PATH_JITTER_DIVISOR * rangeNanos)) {
+        return;
+      }
+      currentBaseNanos = stepDelayNanos.getMin();
+      previousBaseNanos = currentBaseNanos;
+      assumedRoundTripNanos = sampleNanos;
+      windowBytes = Math.clamp(bytesPerNanoBeforeStep * sampleNanos, MIN_BYTES, MAX_BYTES);
+      roundTripNanos = (double) sampleNanos;
+      queueDelayNanos = 0;
+      capacityExpiryNanos = chunk.sendNanos;
+    }
+    stepDelayNanos = new LongSummaryStatistics();
+  }
+
   /** The delivery rate tells the capacity only while this connection keeps a queue standing. */
   private void recordDelivery(SentChunk chunk, long delayNanos, long nowNanos) {
     long elapsedNanos = nowNanos - lastAcknowledgementNanos;
@@ -350,6 +413,9 @@ public final class DelayWindow {
       double decayedBytes = windowBytes / (1 + elapsedNanos / IDLE_DECAY_NANOS);
       desiredBytes =
           Math.max(desiredBytes, Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES)));
+    } else if (intervalMaxInFlightBytes < windowBytes / 4) {
+      // The delay is not this sender's, and may be a stall that has ended.
+      desiredBytes = Math.max(desiredBytes, windowBytes / 2);
     }
     windowBytes = Math.clamp(desiredBytes, MIN_BYTES, MAX_BYTES);
   }
