@@ -24,10 +24,32 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
 
   @Override
   public @Nullable KeyState getState(Key key) {
-    KeyChangeLog.Entry entry = snapshot.view.findBufferedEntry(key);
-    KeyMetadata metadata = entry == null ? null : entry.readMetadata();
-    KeyState cachedState = metadata == null ? null : keyRows.findCachedState(key, metadata);
-    return cachedState != null ? cachedState : keyRows.readState(snapshot.view, key);
+    KeyState cachedState = keyRows.findCachedState(key);
+    return cachedState != null && keyRows.isUnchangedSince(snapshot, key)
+        ? cachedState
+        : readState(key, cachedState);
+  }
+
+  /** Unlike {@link #getState}, which repairs use, this adds the record to the cache. */
+  @Override
+  public byte @Nullable [] getRecord(Key key) {
+    if (keyRows.isUnchangedSince(snapshot, key)) {
+      byte[] record = keyRows.getRecord(key);
+      if (keyRows.isUnchangedSince(snapshot, key)) {
+        return record;
+      }
+    }
+    KeyState state = getState(key);
+    return state == null ? null : state.record();
+  }
+
+  private @Nullable KeyState readState(Key key, @Nullable KeyState cachedState) {
+    KeyChangeLog.Entry entry = cachedState == null ? null : snapshot.view.findBufferedEntry(key);
+    return cachedState != null
+            && entry != null
+            && cachedState.metadata().equals(entry.readMetadata())
+        ? cachedState
+        : keyRows.readState(snapshot.view, key);
   }
 
   @Override

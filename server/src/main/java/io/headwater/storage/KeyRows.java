@@ -83,6 +83,14 @@ final class KeyRows {
     return metadata != null ? metadata : buffer.getCurrentView().getMetadata(key);
   }
 
+  /**
+   * Returns whether the reads of {@code key} through this object since {@code snapshot} was opened
+   * have returned its state in that snapshot.
+   */
+  boolean isUnchangedSince(WriteBuffer.Snapshot snapshot, Key key) {
+    return buffer.isUnchangedSince(snapshot.view.changes(), key);
+  }
+
   /** Returns tasks that load the uncached keys of {@code reads}. */
   List<Runnable> createLoads(KeyReads reads) {
     List<Runnable> loads = new ArrayList<>();
@@ -105,7 +113,7 @@ final class KeyRows {
   }
 
   /** Returns the cached state of {@code key} if it has {@code metadata}. */
-  @Nullable KeyState findCachedState(Key key, KeyMetadata metadata) {
+  private @Nullable KeyState findCachedState(Key key, KeyMetadata metadata) {
     KeyState state = findCachedState(key);
     return state != null && state.metadata().equals(metadata) ? state : null;
   }

@@ -179,9 +179,13 @@ final class WriteBuffer implements EngineView {
   /** Returns a condition that is false once a change of {@code key} follows those published now. */
   BooleanSupplier watchKey(Key key) {
     BufferedChanges start = state.active;
-    return () ->
-        state.active.keyLog().equals(start.keyLog())
-            && !start.keyLog().mayHaveChangedSince(key, start.endAddress());
+    return () -> isUnchangedSince(start, key);
+  }
+
+  /** Returns false if a change of {@code key} may follow the active changes {@code start}. */
+  boolean isUnchangedSince(BufferedChanges start, Key key) {
+    return state.active.keyLog().equals(start.keyLog())
+        && !start.keyLog().mayHaveChangedSince(key, start.endAddress());
   }
 
   /**

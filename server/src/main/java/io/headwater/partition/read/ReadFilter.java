@@ -34,10 +34,11 @@ record ReadFilter(long undoGroups, Version firstUnpublishedVersion, long quarant
    * @param metadataReader returns the stored metadata of a key, or null if it is absent or unknown
    */
   boolean passesRead(List<Key> keys, Function<Key, @Nullable KeyMetadata> metadataReader) {
-    if (keys.isEmpty()) {
-      return (undoGroups | quarantineGroups) == SlotGroups.NONE;
-    }
-    Key key = keys.getFirst();
+    return (undoGroups | quarantineGroups) == SlotGroups.NONE
+        || (!keys.isEmpty() && keys.stream().allMatch(key -> passesKey(key, metadataReader)));
+  }
+
+  private boolean passesKey(Key key, Function<Key, @Nullable KeyMetadata> metadataReader) {
     if (SlotGroups.containsKey(quarantineGroups, key)) {
       return false;
     }

@@ -12,7 +12,6 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
-import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -30,7 +29,7 @@ final class ReadKeyspace implements Keyspace {
 
   private final PartitionView view;
   private final RemovedKeys removedKeys;
-  private final byte @Nullable [] cachedRecord;
+  private final @Nullable CachedRecords cachedRecords;
   private final Map<Key, KeyState> committedStates;
   private final LongSupplier keyCounter;
   private final PartitionState state;
@@ -45,22 +44,21 @@ final class ReadKeyspace implements Keyspace {
   private long omittedKeyCount;
 
   /**
-   * If {@code cachedRecord} is not null, it is {@link PartitionStore#findCachedRecord} of the only
-   * key that the operation reads. {@code committedStates} has the states that {@code view} may not
-   * hold yet. Only if {@code view} is a {@code snapshot} with {@code state} are quarantined keys
-   * refused.
+   * {@code cachedRecords} and {@code committedStates}, which {@code view} may not hold yet, are
+   * read instead of {@code view}. Only if that is a {@code snapshot} with {@code state} are
+   * quarantined keys refused.
    */
   ReadKeyspace(
       PartitionView view,
       RemovedKeys removedKeys,
-      byte @Nullable [] cachedRecord,
+      @Nullable CachedRecords cachedRecords,
       Map<Key, KeyState> committedStates,
       LongSupplier keyCounter,
       PartitionState state,
       boolean snapshot,
       long timeMillis,
       boolean timeSliced) {
-    this.cachedRecord = cachedRecord;
+    this.cachedRecords = cachedRecords;
     this.committedStates = committedStates;
     this.view = view;
     this.removedKeys = removedKeys;
@@ -102,7 +100,7 @@ final class ReadKeyspace implements Keyspace {
   @Override
   public byte @Nullable [] getRecord(Key key) {
     checkKeyAccess(key);
-    byte[] record = cachedRecord;
+    byte[] record = findCachedRecord(key);
     if (record == null) {
       KeyState committedState = committedStates.get(key);
       record = committedState != null ? committedState.record() : readRecord(key);
@@ -113,6 +111,10 @@ final class ReadKeyspace implements Keyspace {
       checkExpiry(Records.getExpiryMillis(record));
     }
     return record;
+  }
+
+  private byte @Nullable [] findCachedRecord(Key key) {
+    return cachedRecords == null ? null : cachedRecords.findRecord(key);
   }
 
   /** An operation on one key has no snapshot, so it must read that key only once. */
@@ -155,6 +157,7 @@ final class ReadKeyspace implements Keyspace {
 
   private @Nullable KeyMetadata readMetadata(Key key) {
     checkKeyAccess(key);
+    byte[] cachedRecord = findCachedRecord(key);
     if (cachedRecord != null && cachedRecord.length == 0) {
       metadataUncached = true;
       return null;

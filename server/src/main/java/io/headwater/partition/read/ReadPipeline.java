@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class ReadPipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadPipeline.class);
 
-  /** A larger record would delay the other connections of the caller's event loop. */
-  private static final int MAX_INLINE_RECORD_BYTES = 32 << 10;
-
   /** The replica that a pipeline reads. */
   public interface Host extends ReplicaView {
     /** Thread-safe. */
@@ -147,19 +144,31 @@ public final class ReadPipeline {
             () -> {
               if (!restartGate.isClosed()
                   || !restartGate.tryDelayRead(() -> submitOperations(operations))) {
-                runOnReadPool(
-                    operations,
-                    operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess));
+                completeOperations(operations);
               }
             },
             () -> Operation.failOperations(operations, Failure.UNAVAILABLE));
   }
 
+  /** Reads the applied state: on the caller's thread if it is cached. */
+  private void completeOperations(List<? extends Operation> operations) {
+    List<Operation> uncached = new ArrayList<>(0);
+    for (Operation operation : operations) {
+      if (tryExecuteCached(operation, Overlay.EMPTY)) {
+        operation.onSuccess();
+      } else {
+        uncached.add(operation);
+      }
+    }
+    runOnReadPool(
+        uncached, operation -> runOperation(operation, Overlay.EMPTY, Operation::onSuccess));
+  }
+
   /**
    * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
    * known keys needs only the confirmation that it still leads, and rarely waits for the
-   * partition's scheduler. A single key without such a change is read meanwhile: on the caller's
-   * thread if it is cached (journal/read-path.md).
+   * partition's scheduler. Keys without such a change are read meanwhile: on the caller's thread if
+   * they are cached (journal/read-path.md).
    */
   public void submitToLeader(PartitionLeader leader, List<? extends Operation> operations) {
     List<Operation> awaitingApply = new ArrayList<>(0);
@@ -173,11 +182,9 @@ public final class ReadPipeline {
           || !replica.isServing()
           || restartGate.isClosed()) {
         awaitingApply.add(operation);
-      } else if (keys.size() > 1
-          || SlotGroups.containsKey(UndoLog.getPendingGroups(leader), keys.getFirst())
-          || leader.getPendingState().getUnappliedChanges().containsKey(keys.getFirst())) {
+      } else if (hasUnappliedChange(leader, keys)) {
         deferred.add(operation);
-      } else if (tryExecuteCached(operation)) {
+      } else if (tryExecuteCached(operation, Overlay.EMPTY)) {
         unconfirmed.addOperation(operation);
       } else {
         uncached.add(operation);
@@ -204,32 +211,60 @@ public final class ReadPipeline {
     }
   }
 
-  /** Executes an {@code operation} on one key if the cache holds its applied state. */
-  private boolean tryExecuteCached(Operation operation) {
+  private static boolean hasUnappliedChange(PartitionLeader leader, List<Key> keys) {
+    // The event loop must not look up thousands of keys.
+    if (keys.size() > CachedRecords.MAX_KEY_COUNT) {
+      return true;
+    }
+    long pendingGroups = UndoLog.getPendingGroups(leader);
+    UnappliedChanges unapplied = leader.getPendingState().getUnappliedChanges();
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      if (SlotGroups.containsKey(pendingGroups, key) || unapplied.containsKey(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Executes {@code operation} if {@code overlay} and the cache hold its keys. Several keys are
+   * consistent, without a snapshot, if the store has published no batch during their read.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each batch has a new header array.
+  private boolean tryExecuteCached(Operation operation, Overlay overlay) {
+    List<Key> keys = operation.getKeys();
+    if (keys.isEmpty() || operation.containsScript()) {
+      return false;
+    }
     int initialAccessNumber = accessNumber;
-    byte[] record = replica.getStore().findCachedRecord(operation.getKeys().getFirst());
-    return record != null
-        && record.length <= MAX_INLINE_RECORD_BYTES
+    ReadFilter initialFilter = filter;
+    PartitionStore store = replica.getStore();
+    byte[] header = store.getHeader();
+    Overlay selected =
+        keys.size() > 1
+                && !overlay.states.isEmpty()
+                && overlay.selectStates(StoreHeader.decodeHeader(header)).isEmpty()
+            ? Overlay.EMPTY
+            : overlay;
+    CachedRecords records = CachedRecords.tryLoadRecords(store, keys, selected.states);
+    return records != null
         && executeOperation(
-                operation, CostClass.EVENT_LOOP, record, Overlay.EMPTY, initialAccessNumber, false)
-            == Outcome.SUCCEEDED;
+                operation, CostClass.EVENT_LOOP, records, selected, initialAccessNumber, false)
+            == Outcome.SUCCEEDED
+        && !hasFilterChanged(initialFilter)
+        && (keys.size() == 1 || store.getHeader() == header);
   }
 
   /** Like {@link #runAtIndex}, but returns false instead of blocking. */
   private boolean tryCompleteFromMemory(PartitionLeader leader, Operation operation, long index) {
     List<Key> keys = operation.getKeys();
-    Overlay overlay = keys.size() > 1 ? null : findOverlay(leader, keys, index);
-    if (overlay == null || overlay.publishedGroups != SlotGroups.NONE) {
-      return false;
-    }
-    KeyState state = overlay.states.get(keys.getFirst());
+    Overlay overlay =
+        keys.size() > CachedRecords.MAX_KEY_COUNT ? null : findOverlay(leader, keys, index);
     boolean executed =
-        state == null
-            ? tryExecuteCached(operation)
-            : state.metadata().recordBytes() <= MAX_INLINE_RECORD_BYTES
-                && executeOperation(
-                        operation, CostClass.EVENT_LOOP, null, overlay, accessNumber, false)
-                    == Outcome.SUCCEEDED;
+        overlay != null
+            && overlay.publishedGroups == SlotGroups.NONE
+            && tryExecuteCached(operation, overlay);
     if (executed) {
       operation.onSuccess();
     }
@@ -357,7 +392,7 @@ public final class ReadPipeline {
   private Outcome executeOperation(
       Operation operation,
       CostClass costClass,
-      byte @Nullable [] cachedRecord,
+      @Nullable CachedRecords cachedRecords,
       Overlay overlay,
       int initialAccessNumber,
       boolean snapshotRequired) {
@@ -380,7 +415,7 @@ public final class ReadPipeline {
           new ReadKeyspace(
               view,
               replica.getRemovedKeys(),
-              cachedRecord,
+              cachedRecords,
               committedStates,
               () -> PublishedView.countKeys(store),
               state,

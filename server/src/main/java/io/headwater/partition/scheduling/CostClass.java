@@ -5,7 +5,6 @@ import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.RequestBudget.Kind;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The limits on work and memory under which an operation runs. One that exceeds them is abandoned
@@ -13,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * for those of a similar cost.
  */
 public enum CostClass {
-  EVENT_LOOP(WorkMeter.EVENT_LOOP_UNITS, null),
+  /** It never waits for memory, because it may allocate no large array. */
+  EVENT_LOOP(WorkMeter.EVENT_LOOP_UNITS, Kind.SMALL_READ),
   READ_POOL(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
   /** For a read-only script that outlasts its time slice, but needs little work and memory. */
   SCRIPT(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
@@ -24,11 +24,9 @@ public enum CostClass {
   UNLIMITED(WorkMeter.UNLIMITED_UNITS, Kind.LARGE_REQUEST);
 
   private final long maxWorkUnits;
+  private final Kind budgetKind;
 
-  /** Null if the limit on work also bounds the memory. */
-  private final @Nullable Kind budgetKind;
-
-  CostClass(long maxWorkUnits, @Nullable Kind budgetKind) {
+  CostClass(long maxWorkUnits, Kind budgetKind) {
     this.maxWorkUnits = maxWorkUnits;
     this.budgetKind = budgetKind;
   }
@@ -40,11 +38,7 @@ public enum CostClass {
    * @throws RequestBudget.RefusedException if it exceeds the limit on memory
    */
   public void runRequest(Runnable request) {
-    if (budgetKind == null) {
-      WorkMeter.runWithLimit(maxWorkUnits, request);
-    } else {
-      new RequestBudget(budgetKind).runWithin(() -> WorkMeter.runWithLimit(maxWorkUnits, request));
-    }
+    new RequestBudget(budgetKind).runWithin(() -> WorkMeter.runWithLimit(maxWorkUnits, request));
   }
 
   /** See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. */

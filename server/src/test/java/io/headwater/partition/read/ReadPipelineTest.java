@@ -6,6 +6,8 @@ import static io.headwater.partition.PartitionHarness.decodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.partition.PartitionHarness;
 import io.headwater.partition.PartitionHarness.Node;
@@ -14,7 +16,10 @@ import io.headwater.record.Key;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadPipelineTest {
   private static final Key KEY = createKey("{slot}key");
@@ -84,6 +89,53 @@ class ReadPipelineTest {
     assertThat(values).containsExactly("old", "old");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondReadOfSeveralKeysRunsFromTheCache(boolean atLeader) {
+    partition.writeValue(KEY, "value");
+    Node node = atLeader ? leader : follower;
+    partition.waitUntil(() -> node.getAppliedSequence() == 1);
+    List<String> values = new ArrayList<>();
+    List<Boolean> limitedRuns = new ArrayList<>();
+    Consumer<Keyspace> action =
+        keyspace -> {
+          values.add(decodeValue(keyspace.getRecord(SECOND_KEY)));
+          values.add(decodeValue(keyspace.getRecord(KEY)));
+          limitedRuns.add(!tryChargeWork(WorkMeter.EVENT_LOOP_UNITS + 1));
+        };
+
+    partition.awaitSuccess(node.submitRead(List.of(KEY, SECOND_KEY), action));
+    partition.awaitSuccess(node.submitRead(List.of(KEY, SECOND_KEY), action));
+
+    assertThat(values).containsExactly(null, "value", null, "value");
+    assertThat(limitedRuns).containsExactly(false, true);
+  }
+
+  @Test
+  void cachedReadOfSeveralKeysIsRepeatedAfterAWriteDuringItsRun() {
+    partition.writeValue(KEY, "old");
+    partition.writeValue(SECOND_KEY, "old");
+    partition.waitUntil(() -> leader.getAppliedSequence() == 2);
+    leader.readValue(KEY);
+    leader.readValue(SECOND_KEY);
+    List<String> results = new ArrayList<>();
+
+    TestOperation read =
+        leader.submitRead(
+            List.of(KEY, SECOND_KEY),
+            keyspace -> {
+              String value = decodeValue(keyspace.getRecord(SECOND_KEY));
+              if (results.isEmpty()) {
+                partition.writeValue(SECOND_KEY, "new");
+                partition.waitUntil(() -> leader.getAppliedSequence() == 3);
+              }
+              results.add(value + keyspace.getChangeToken(SECOND_KEY).sequence());
+            });
+
+    partition.awaitSuccess(read);
+    assertThat(results.getLast()).isEqualTo("new3");
+  }
+
   @Test
   void readOfAnExpiredKeyCommitsItsDelete() {
     long expiryMillis = partition.getTimeMillis() + 60_000;
@@ -117,5 +169,14 @@ class ReadPipelineTest {
 
     assertThat(partition.awaitOutcome(read)).isEqualTo(Failure.UNAVAILABLE);
     assertThat(follower.readValue(KEY)).isNull();
+  }
+
+  private static boolean tryChargeWork(long units) {
+    try {
+      WorkMeter.chargeWork(units);
+      return true;
+    } catch (TimeSliceException _) {
+      return false;
+    }
   }
 }

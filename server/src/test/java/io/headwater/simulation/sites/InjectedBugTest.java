@@ -67,7 +67,10 @@ final class InjectedBugTest {
   @Test
   void catchesAReplicaWithAnotherBase() {
     runLoad(UnaryOperator.identity());
-    assertThatThrownBy(() -> runLoad(InjectedBugTest::rebaseKnownRecords))
+    // Replicas that all have a record cached, and all have the bug, would agree.
+    var injected = new AtomicBoolean();
+    assertThatThrownBy(
+            () -> runLoad(store -> injected.getAndSet(true) ? store : rebaseKnownRecords(store)))
         .hasMessageStartingWith("EqualBases:");
   }
 
