@@ -55,6 +55,19 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    int start = offset;
+    if (start < limit && buffer[start] >= 0) {
+      offset = start + 1;
+      return buffer[start];
+    }
+    if (start + 1 < limit && buffer[start + 1] >= 0) {
+      offset = start + 2;
+      return (buffer[start] & 0x7F) | (long) buffer[start + 1] << 7;
+    }
+    return readLongVarint();
+  }
+
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -158,8 +171,13 @@ public final class ByteReader {
 
   private void requireRemaining(int count) {
     if (count < 0 || count > getRemaining()) {
-      throw new MalformedDataException(
-          "expected %d bytes at offset=%d, but %d remain".formatted(count, offset, getRemaining()));
+      throw createTruncationException(count);
     }
+  }
+
+  /** A method of its own keeps the callers small enough to be inlined. */
+  private MalformedDataException createTruncationException(int count) {
+    return new MalformedDataException(
+        "expected %d bytes at offset=%d, but %d remain".formatted(count, offset, getRemaining()));
   }
 }

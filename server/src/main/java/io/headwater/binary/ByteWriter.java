@@ -100,11 +100,19 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned, in 1 to 10 bytes. */
   public ByteWriter writeVarint(long value) {
-    while ((value & ~0x7FL) != 0) {
-      writeByte((int) value | 0x80);
-      value >>>= 7;
+    return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeLongVarint(value);
+  }
+
+  private ByteWriter writeLongVarint(long value) {
+    reserveCapacity((Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7);
+    byte[] bytes = buffer;
+    int offset = length;
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      bytes[offset++] = (byte) (value | 0x80);
     }
-    return writeByte((int) value);
+    bytes[offset] = (byte) value;
+    length = offset + 1;
+    return this;
   }
 
   /** Writes {@code value} in zigzag encoding, so that small negative numbers are short. */
@@ -199,10 +207,14 @@ public final class ByteWriter {
   /** Makes room for {@code count} more bytes. */
   public void reserveCapacity(int count) {
     if (count > buffer.length - length) {
-      int required = Math.addExact(length, count);
-      // A few bytes after a large record must not double the buffer.
-      int capacity = required > MAX_DOUBLED_BYTES ? required + required / 4 : 2 * buffer.length;
-      buffer = Arrays.copyOf(buffer, Math.max(required, capacity));
+      growBuffer(count);
     }
+  }
+
+  private void growBuffer(int count) {
+    int required = Math.addExact(length, count);
+    // A few bytes after a large record must not double the buffer.
+    int capacity = required > MAX_DOUBLED_BYTES ? required + required / 4 : 2 * buffer.length;
+    buffer = Arrays.copyOf(buffer, Math.max(required, capacity));
   }
 }

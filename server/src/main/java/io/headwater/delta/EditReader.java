@@ -5,7 +5,7 @@ import io.headwater.binary.MalformedDataException;
 
 /** Iterates over the edits that {@link EditWriter} wrote. The getters describe the current edit. */
 public final class EditReader {
-  private final ByteReader reader;
+  private ByteReader reader;
   private final Reordering reordering;
   private int type;
   private int copyLength;
@@ -42,6 +42,17 @@ public final class EditReader {
     literalOffset = reader.skipBytes(literalLength);
     operand = type == EditWriter.REPLACE ? literalLength : signedField;
     return true;
+  }
+
+  /** Returns the offset of the next edit in the delta. */
+  int getNextOffset() {
+    return reader.getOffset();
+  }
+
+  /** Makes the edit at {@code offset}, an earlier {@link #getNextOffset}, the next one. */
+  void seekEdit(int offset) {
+    byte[] delta = reader.getBuffer();
+    reader = new ByteReader(delta, offset, delta.length - offset);
   }
 
   public int getType() {

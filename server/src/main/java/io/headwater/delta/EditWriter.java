@@ -31,13 +31,20 @@ public final class EditWriter {
   public static final int ADD = 2;
   public static final int TYPE_BITS = 2;
 
-  private final ByteWriter output = new ByteWriter(128);
+  private static final int DEFAULT_CAPACITY = 128;
+
+  private final ByteWriter output;
 
   public EditWriter() {
     this(Reordering.NONE);
   }
 
+  EditWriter(int capacity) {
+    output = new ByteWriter(capacity).writeByte(PLAIN_VERSION);
+  }
+
   public EditWriter(Reordering reordering) {
+    output = new ByteWriter(DEFAULT_CAPACITY);
     if (reordering.permutations().isEmpty()) {
       output.writeByte(PLAIN_VERSION);
     } else {
@@ -52,6 +59,11 @@ public final class EditWriter {
       output.writeSignedVarint(skip);
     }
     output.writeVarint(length).writeBytes(source, offset, length);
+  }
+
+  /** Copies {@code length} bytes that hold whole edits of {@code delta}. */
+  void writeEncodedEdits(byte[] delta, int offset, int length) {
+    output.writeBytes(delta, offset, length);
   }
 
   public void writeAddition(int copyLength, long difference) {

@@ -1,7 +1,5 @@
 package io.headwater.delta;
 
-import io.headwater.binary.ByteWriter;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,122 +57,21 @@ public final class Patches {
 
   /** Returns one patch with the effect of the non-empty list {@code patches}, oldest first. */
   public static byte[] composePatches(List<byte[]> patches) {
-    if (patches.size() == 1) {
-      return patches.getFirst();
-    }
-    ByteWriter literals = new ByteWriter(2 * patches.getFirst().length);
-    return composeSegments(patches, literals).encodePatch(literals.getBuffer());
-  }
-
-  /** Composes halves, so that each edit is copied a logarithmic number of times. */
-  private static Segments composeSegments(List<byte[]> patches, ByteWriter literals) {
-    if (patches.size() == 1) {
-      return Segments.decodePatch(patches.getFirst(), literals);
-    }
-    int middle = patches.size() / 2;
-    return composeSegments(patches.subList(0, middle), literals)
-        .composeWith(composeSegments(patches.subList(middle, patches.size()), literals));
+    // The first patch is usually the longest, so it is copied only once.
+    return patches.size() == 1
+        ? patches.getFirst()
+        : PatchComposer.composePatches(
+            patches.getFirst(), composeHalves(patches, 1, patches.size()));
   }
 
   /**
-   * A patch's target as consecutive, non-empty segments. A source offset that is not negative is in
-   * the base; any other is {@link #LITERAL_ORIGIN} plus an offset in a buffer of literals. The last
-   * segment copies the rest of the base, whose length is unknown.
+   * Copies each edit from {@code start} to {@code end}, exclusive, a logarithmic number of times.
    */
-  private static final class Segments {
-    private static final int LITERAL_ORIGIN = Integer.MIN_VALUE;
-
-    private int[] sourceOffsets;
-    private int[] targetOffsets;
-    private int count;
-
-    Segments(int capacity) {
-      sourceOffsets = new int[capacity];
-      targetOffsets = new int[capacity];
-    }
-
-    /** Appends {@code patch} to {@code literals}, which the result refers to. */
-    static Segments decodePatch(byte[] patch, ByteWriter literals) {
-      Segments segments = new Segments(patch.length / 2 + 1);
-      int patchOffset = LITERAL_ORIGIN + literals.getLength();
-      literals.writeBytes(patch);
-      int baseOffset = 0;
-      int targetOffset = 0;
-      for (EditReader edit = new EditReader(patch); edit.readNextEdit(); ) {
-        if (edit.getCopyLength() > 0) {
-          segments.addSegment(baseOffset, targetOffset);
-          targetOffset += edit.getCopyLength();
-        }
-        if (edit.getLiteralLength() > 0) {
-          segments.addSegment(patchOffset + edit.getLiteralOffset(), targetOffset);
-          targetOffset += edit.getLiteralLength();
-        }
-        baseOffset += edit.getCopyLength() + (int) edit.getOperand();
-      }
-      segments.addSegment(baseOffset, targetOffset);
-      return segments;
-    }
-
-    /** Replaces each copy of {@code later} with the segments of this patch that it covers. */
-    Segments composeWith(Segments later) {
-      Segments result = new Segments(count + later.count);
-      for (int index = 0; index < later.count; index++) {
-        int start = later.sourceOffsets[index];
-        if (start < 0) {
-          result.addSegment(start, later.targetOffsets[index]);
-          continue;
-        }
-        int end = index == later.count - 1 ? Integer.MAX_VALUE : start + later.getLength(index);
-        for (int other = findSegment(start); other < count && targetOffsets[other] < end; other++) {
-          int overlapStart = Math.max(start, targetOffsets[other]);
-          result.addSegment(
-              sourceOffsets[other] + overlapStart - targetOffsets[other],
-              later.targetOffsets[index] + overlapStart - start);
-        }
-      }
-      return result;
-    }
-
-    byte[] encodePatch(byte[] literals) {
-      EditWriter writer = new EditWriter();
-      ByteWriter literal = new ByteWriter();
-      int baseOffset = 0;
-      int copyLength = 0;
-      for (int index = 0; index < count; index++) {
-        int sourceOffset = sourceOffsets[index];
-        int length = index == count - 1 ? 0 : getLength(index);
-        if (sourceOffset < 0) {
-          literal.writeBytes(literals, sourceOffset - LITERAL_ORIGIN, length);
-          continue;
-        }
-        if (literal.getLength() > 0 || sourceOffset != baseOffset) {
-          writer.writeLiteral(
-              copyLength, sourceOffset - baseOffset, literal.getBuffer(), 0, literal.getLength());
-          literal.clear();
-          copyLength = 0;
-        }
-        copyLength += length;
-        baseOffset = sourceOffset + length;
-      }
-      return writer.toByteArray();
-    }
-
-    private void addSegment(int sourceOffset, int targetOffset) {
-      if (count == sourceOffsets.length) {
-        sourceOffsets = Arrays.copyOf(sourceOffsets, 2 * count);
-        targetOffsets = Arrays.copyOf(targetOffsets, 2 * count);
-      }
-      sourceOffsets[count] = sourceOffset;
-      targetOffsets[count++] = targetOffset;
-    }
-
-    private int getLength(int index) {
-      return targetOffsets[index + 1] - targetOffsets[index];
-    }
-
-    private int findSegment(int targetOffset) {
-      int index = Arrays.binarySearch(targetOffsets, 0, count, targetOffset);
-      return index >= 0 ? index : -index - 2;
-    }
+  private static byte[] composeHalves(List<byte[]> patches, int start, int end) {
+    int middle = (start + end) >>> 1;
+    return end - start == 1
+        ? patches.get(start)
+        : PatchComposer.composePatches(
+            composeHalves(patches, start, middle), composeHalves(patches, middle, end));
   }
 }

@@ -40,6 +40,29 @@ class PatchesTest {
   }
 
   @Test
+  void composesLongPatchesWithMovesInBothDirections() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      byte[] base = createBytes(random, 20_000, 256);
+      byte[] previous = base;
+      byte[] patch = new EditWriter().toByteArray();
+      for (int step = 0; step < 20; step++) {
+        byte[] target = previous;
+        for (int editCount = random.nextInt(30); editCount > 0; editCount--) {
+          target = editRecord(random, target, 256);
+        }
+        byte[] increment =
+            Patches.createPatch(previous.length, Deltas.encodeDelta(previous, target), target);
+        patch = Patches.composePatches(List.of(patch, increment));
+        assertThat(Deltas.applyDelta(base, patch))
+            .as("seed=%d step=%d", seed, step)
+            .isEqualTo(target);
+        previous = target;
+      }
+    }
+  }
+
+  @Test
   void composedReversePatchesRestoreTheFirstRecord() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);

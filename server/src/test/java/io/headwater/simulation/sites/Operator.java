@@ -315,15 +315,16 @@ final class Operator {
     sink.membershipChanged = true;
     sink.removalRequested = true;
     sink.addingSource = null;
- sink.removalCount++;
+    sink.removalCount++;
     deployment.history.sinkRemoved = true;
     deployment.history.quorumOverridden |= force;
     return checkResult(
         submitAction(
-            source.pickActiveNode(deployment.random),
-            Action.REMOVE_SINK,
-            sink.name,
-            operations -> operations.getMembership().removeSink(sink.name, force)).whenComplete((_, _) -> sink.endedRemovalCount++),
+                source.pickActiveNode(deployment.random),
+                Action.REMOVE_SINK,
+                sink.name,
+                operations -> operations.getMembership().removeSink(sink.name, force))
+            .whenComplete((_, _) -> sink.endedRemovalCount++),
         _ -> deployment.log.countEvent("sinks removed"));
   }
 

@@ -4,8 +4,9 @@ import io.headwater.record.Epochs;
 
 /**
  * Promise 4. An epoch starts with every write of a lower epoch that any sink has served, unless the
- * run had a forced command or a rollback of a whole site's disks. After a restore of a
- * source, only the sites that have kept their disks count. A removed site counts again for the writes that follow its {@code sink add}.
+ * run had a forced command or a rollback of a whole site's disks. After a restore of a source, only
+ * the sites that have kept their disks count. A removed site counts again for the writes that
+ * follow its {@code sink add}.
  */
 final class PromotionKeepsShownWrites {
   private PromotionKeepsShownWrites() {}
@@ -22,7 +23,9 @@ final class PromotionKeepsShownWrites {
       for (KeyHistory key : partition.keys) {
         SourceWrite shown = key.getTimeline(sink.site).shownWrite;
         SourceWrite inherited = promoted.findInheritedWrite(key);
-        if (shown.version.epoch() < promoted.epoch && !inherited.reflectsWrite(shown) && !precedesAddition(shown, sink.site)) {
+        if (shown.version.epoch() < promoted.epoch
+            && !inherited.reflectsWrite(shown)
+            && !precedesAddition(shown, sink.site)) {
           history.log.reportViolation(
               PromotionKeepsShownWrites.class,
               "%s starts epoch=%s with %s, although %s has served %s"

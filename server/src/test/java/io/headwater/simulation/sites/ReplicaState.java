@@ -130,7 +130,8 @@ final class ReplicaState {
   boolean isStreaming() {
     ReplicationState state = getReplicationState();
     return getRole() == PartitionRole.SINK
-        && !state.learner && !state.sink.joining
+        && !state.learner
+        && !state.sink.joining
         && !state.coverage.hasGap()
         && state.history.getLastEpoch() == state.epoch;
   }
