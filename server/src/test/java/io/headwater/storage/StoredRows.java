@@ -6,11 +6,6 @@ import io.headwater.record.Key;
 public final class StoredRows {
   private StoredRows() {}
 
-  /** Returns whether {@code snapshot} is the store's own, and not a test's decorator. */
-  public static boolean isReadable(PartitionSnapshot snapshot) {
-    return snapshot instanceof EnginePartitionSnapshot;
-  }
-
   /** Returns the METADATA row of {@code key}, or null. */
   public static MetadataRow readRow(PartitionSnapshot snapshot, Key key) {
     byte[] rowKey = RowKeys.encodeKey(key);

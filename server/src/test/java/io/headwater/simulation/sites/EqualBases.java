@@ -67,10 +67,8 @@ final class EqualBases {
       return;
     }
     int hash = 0;
-    try (PartitionSnapshot snapshot = store.openSnapshot()) {
-      if (!StoredRows.isReadable(snapshot)) {
-        return;
-      }
+    // Other checkers decorate the result of openSnapshot, which hides its rows.
+    try (PartitionSnapshot snapshot = store.openCountedSnapshot().snapshot()) {
       for (KeyHistory key : keys) {
         MetadataRow row = StoredRows.readRow(snapshot, key.key);
         hash = 31 * hash + (row == null ? 0 : row.baseId());

@@ -67,10 +67,7 @@ final class InjectedBugTest {
   @Test
   void catchesAReplicaWithAnotherBase() {
     runLoad(UnaryOperator.identity());
-    // Replicas that all have a record cached, and all have the bug, would agree.
-    var injected = new AtomicBoolean();
-    assertThatThrownBy(
-            () -> runLoad(store -> injected.getAndSet(true) ? store : rebaseKnownRecords(store)))
+    assertThatThrownBy(() -> runLoad(InjectedBugTest::rebaseKnownRecords))
         .hasMessageStartingWith("EqualBases:");
   }
 
