@@ -1,5 +1,6 @@
 package io.headwater.checker.promises;
 
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
  *     tokens appended since
  * @param minExpiryMicros from this time the key may be expired
  * @param maxExpiryMicros an operation that starts after this time must find the key expired
+ * @param restorable whether no client has written the key since the promotion, so that {@code
+ *     lost-writes apply} may replace it
  */
-record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
+record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros, boolean restorable) {
   /**
-   * The content of a key that has not been written since a promotion. Other checkers constrain what
-   * it can be.
+   * The content that a key had at a promotion, until a reply reveals it. Other checkers constrain
+   * what it can be.
    */
   static final String INHERITED = "?";
 
@@ -24,7 +27,18 @@ record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
   static final String UNOBSERVED = "*";
 
   static KeyModel createPersistent(String value) {
-    return new KeyModel(value, Long.MAX_VALUE, Long.MAX_VALUE);
+    return new KeyModel(value, Long.MAX_VALUE, Long.MAX_VALUE, value.equals(INHERITED));
+  }
+
+  /** Returns {@code value} of an earlier source, whose expiry time is unknown. */
+  private static KeyModel createRestorable(String key, String value) {
+    boolean expiring = !value.isEmpty() && KeyKind.parseKind(key) == KeyKind.EXPIRING;
+    return new KeyModel(
+        value, expiring ? 0 : Long.MAX_VALUE, Long.MAX_VALUE, /* restorable= */ true);
+  }
+
+  KeyModel applyExpiry() {
+    return new KeyModel(Operation.ABSENT, Long.MAX_VALUE, Long.MAX_VALUE, restorable);
   }
 
   /**
@@ -39,19 +53,25 @@ record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
     boolean replied = operation.hasSucceeded();
     KeyModel written = createPersistent(operation.argument());
     return switch (operation.action()) {
-      case READ -> applyRead(operation.result());
+      case READ ->
+          value.equals(INHERITED)
+              ? createRestorable(operation.key(), operation.result())
+              : applyRead(operation.result());
       case SET -> written;
       // One node's clock sets the expiry time, and another node's clock may evaluate it.
       case SET_EXPIRING ->
           new KeyModel(
               operation.argument(),
               operation.startMicros() + Operation.TIME_TO_LIVE_MICROS - 2 * clockToleranceMicros,
-              operation.endMicros() + Operation.TIME_TO_LIVE_MICROS + 2 * clockToleranceMicros);
+              operation.endMicros() + Operation.TIME_TO_LIVE_MICROS + 2 * clockToleranceMicros,
+              /* restorable= */ false);
       case COMPARE_AND_SET -> {
         String previous = replied ? operation.result() : operation.expected();
         yield !inherited && !value.equals(previous)
             ? null
-            : previous.equals(operation.expected()) ? written : this;
+            : previous.equals(operation.expected())
+                ? written
+                : inherited ? createRestorable(operation.key(), previous) : this;
       }
       case DELETE ->
           !replied || inherited || operation.result().equals(value.isEmpty() ? "0" : "1")
@@ -75,15 +95,13 @@ record KeyModel(String value, long minExpiryMicros, long maxExpiryMicros) {
                         .equals(Integer.toString(Operation.splitState(next).size()));
         yield legal ? createPersistent(next) : null;
       }
-      // A lost write never replaces a write or delete of the new source, and an inherited value
-      // permits any read.
-      case RESTORE -> null;
+      case RESTORE -> restorable ? createRestorable(operation.key(), operation.argument()) : null;
       case TRANSFER -> throw new IllegalArgumentException("action TRANSFER has no model");
     };
   }
 
   private @Nullable KeyModel applyRead(String result) {
-    if (value.equals(INHERITED) || value.equals(result)) {
+    if (value.equals(result)) {
       return this;
     }
     return value.startsWith(INHERITED)

@@ -1,7 +1,5 @@
 package io.headwater.checker.promises;
 
-import static io.headwater.checker.history.Operation.ABSENT;
-
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Operation.Action;
 import java.util.ArrayDeque;
@@ -80,6 +78,7 @@ final class LinearizationSearch {
       } else {
         String token =
             operation.argument().isEmpty()
+                    || operation.action() == Action.RESTORE
                     || observedMicros != null
                     || comparedTokens.contains(operation.argument())
                 ? operation.argument()
@@ -178,9 +177,7 @@ final class LinearizationSearch {
       BitSet usedWrites,
       long nowMicros) {
     if (nowMicros >= model.minExpiryMicros()) {
-      queue.add(
-          new Candidate(
-              new Configuration(KeyModel.createPersistent(ABSENT), linearizedSlots), usedWrites));
+      queue.add(new Candidate(new Configuration(model.applyExpiry(), linearizedSlots), usedWrites));
     }
     pendingCalls.forEach(
         (slot, call) -> {

@@ -5,6 +5,7 @@ import static io.headwater.checker.history.Operation.Action.COMPARE_AND_SET;
 import static io.headwater.checker.history.Operation.Action.DELETE;
 import static io.headwater.checker.history.Operation.Action.INCREMENT;
 import static io.headwater.checker.history.Operation.Action.READ;
+import static io.headwater.checker.history.Operation.Action.RESTORE;
 import static io.headwater.checker.history.Operation.Action.SET;
 import static io.headwater.checker.history.Operation.Action.SET_EXPIRING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -105,12 +106,43 @@ final class SourceLinearizabilityTest {
   }
 
   @Test
+  void rejectsAnInheritedValueThatChangesWithoutAWrite() {
+    new HistoryBuilder("register")
+        .addSet("a", 1, "x")
+        .addPromotion(10, 0)
+        .addRead("b", 20, "")
+        .assertAccepted(checker)
+        .addRead("b", 25, "x")
+        .assertRejected(checker, MESSAGE);
+    new HistoryBuilder("counter")
+        .addPromotion(10, 0)
+        .addRead("b", 20, "5")
+        .assertAccepted(checker)
+        .addOperation("b", 30, 31, INCREMENT, "", "", "9")
+        .assertRejected(checker, MESSAGE);
+  }
+
+  @Test
+  void permitsAnInheritedValueToExpireAndToBeRestoredUntilItIsWritten() {
+    new HistoryBuilder("expiring")
+        .addPromotion(10, 0)
+        .addRead("b", 20, "v")
+        .addRead("b", 22, "")
+        .addOperation("b", 24, 25, RESTORE, "x", "", null)
+        .addRead("b", 26, "x")
+        .addSet("b", 30, "y")
+        .addOperation("b", 34, 35, RESTORE, "z", "", null)
+        .assertAccepted(checker)
+        .addRead("b", 40, "z")
+        .assertRejected(checker, MESSAGE);
+  }
+
+  @Test
   void permitsLossInAPromotionButNotInASwitchover() {
     new HistoryBuilder("register")
         .addSet("a", 1, "x")
         .addPromotion(10, 0)
         .addRead("b", 20, "")
-        .addRead("b", 25, "x")
         .addSet("b", 30, "y")
         .assertAccepted(checker)
         .addRead("b", 40, "x")
