@@ -1,7 +1,10 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.sites.FaultInjector.Fault;
+import io.headwater.wal.DiskAccessException;
 import io.headwater.wal.StoredLogs;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,13 +33,12 @@ final class DiskFaults {
     this.repairs = repairs;
   }
 
-  /** Replaces all nodes of {@code site} by empty ones, if another member has its data. */
+  /** Replaces all nodes of {@code site} by empty ones, if another site has its data. */
   void loseSite(Site site) {
-    boolean hasIntactPeer =
-        deployment.getOtherSites(site).stream()
-            .anyMatch(other -> isIntact(other) && !other.membershipChanged);
-    if (mayLoseData(site) || (!majorityLost && hasIntactPeer && random.nextInt(3) == 0)) {
+    if (mayLoseSite(site)) {
       reinstallSite(site);
+    } else {
+      deployment.log.countEvent("losses of the last copy skipped");
     }
   }
 
@@ -63,7 +65,7 @@ final class DiskFaults {
    * describes.
    */
   void restoreSite(Site site, Site source, Backups.Backup backup) {
-    if (!mayLoseData(site)) {
+    if (!mayLoseSite(site)) {
       return;
     }
     boolean asSource = site.equals(source);
@@ -129,17 +131,22 @@ final class DiskFaults {
     }
   }
 
+  private boolean mayLoseSite(Site site) {
+    return !majorityLost && deployment.getOtherSites(site).stream().anyMatch(this::isIntact);
+  }
+
   private boolean mayLoseData(Site site) {
     return !majorityLost && hasIntactPeers(site);
   }
 
-  /** A site that is being reset may be about to discard its data. */
   private boolean hasIntactPeers(Site site) {
     return deployment.getOtherSites(site).stream().allMatch(this::isIntact);
   }
 
+  /** A site that is being reset may be about to discard its data. */
   private boolean isIntact(Site site) {
-    return deployment.history.hasData(site) && !site.resetRequested;
+    return deployment.history.listLogs(site).stream()
+        .allMatch(log -> log.hasData && !log.resetRequested && !log.resetInProgress);
   }
 
   private void reinstallSite(Site site) {
@@ -165,15 +172,52 @@ final class DiskFaults {
     List<SiteNode> minority =
         site.nodes.stream().filter(node -> node.process != null && isInMinority(node)).toList();
     if (minority.isEmpty()) {
+      if (fault == Fault.LOG_DAMAGE && site.nodes.size() == 1 && site.joiningNode == null) {
+        // The only replica must get its log back.
+        makeSegmentUnreadable(site.nodes.getFirst());
+      }
       return;
     }
     SiteNode node = RunParameters.pickElement(random, minority);
     if (fault == Fault.ROLLBACK && !backups.containsKey(node)) {
       backups.put(node, node.copyData());
       repairs.scheduleRepair(() -> damageDisk(site, fault, node));
+    } else if (fault == Fault.LOG_DAMAGE && random.nextInt(3) == 0) {
+      makeSegmentUnreadable(node);
     } else {
       damageDisk(site, fault, node);
     }
+  }
+
+  /** Restarts {@code node} while reads of one log segment fail with EIO, and again after that. */
+  private void makeSegmentUnreadable(SiteNode node) {
+    SimulatedDisk disk = node.disk;
+    List<String> segmentNames =
+        disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+    // The start fails if the log that replaces suspended segments is unreadable too.
+    if (!node.isRunning() || segmentNames.isEmpty() || disk.listFiles().contains("suspended")) {
+      return;
+    }
+    String segmentName = RunParameters.pickElement(random, segmentNames);
+    deployment.log.traceEvent(() -> "make " + segmentName + " of " + node + " unreadable");
+    deployment.log.countEvent("unreadable log segments");
+    node.killProcess();
+    disk.setAccessHook(
+        (operation, name) -> {
+          if (operation.equals("read") && name.equals(segmentName)) {
+            throw new DiskAccessException("cannot read " + name, new IOException(), true);
+          }
+        });
+    node.startProcess();
+    repairs.scheduleSiteRepair(
+        node.site,
+        () -> {
+          disk.setAccessHook((_, _) -> {});
+          if (node.isRunning()) {
+            node.killProcess();
+            node.startProcess();
+          }
+        });
   }
 
   private boolean isInMinority(SiteNode node) {

@@ -123,6 +123,12 @@ final class EndedCommandNeverActs {
   /** A node of {@code site} has applied {@code document}. */
   void checkDocument(Site site, SiteMetadata document) {
     SiteMetadata previous = documentsBySiteId.getOrDefault(document.siteId(), document);
+    if (site.rollbackNanos >= 0) {
+      // This only records the changes, so that the sites that copy them are not checked for them.
+      checkSinks(site, document);
+      checkCandidacy(site, document, document);
+      return;
+    }
     if (previous.revision() > document.revision()) {
       return;
     }
@@ -235,6 +241,10 @@ final class EndedCommandNeverActs {
   }
 
   private void checkAction(Site site, Action action, String... targetNames) {
+    if (site.rollbackNanos >= 0 && action != Action.APPLY_LOST_WRITES) {
+      // Older disks undo commands, and the site then repeats them or learns them again.
+      return;
+    }
     List<String> targets = List.of(targetNames);
     boolean actsRemotely = action == Action.PROMOTE || action == Action.APPLY_LOST_WRITES;
     log.countEvent("effects of commands checked");

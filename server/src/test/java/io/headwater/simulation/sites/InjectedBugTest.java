@@ -58,6 +58,22 @@ final class InjectedBugTest {
   }
 
   @Test
+  void catchesAHandoverThatNeitherDrainsNorCopies() throws ReflectiveOperationException {
+    assertCaught(
+        LosslessHandover.class,
+        OperatorScripts.class,
+        "handOverToLaggingSink",
+        new MethodReplacingLoader(
+                "cluster.operations.SwitchoverCoordinator",
+                "isDrained",
+                code -> code.iconst_1().ireturn())
+            .addReplacement(
+                "replication.takeover.PromotionRequest",
+                "ignoresDonors",
+                code -> code.iconst_1().ireturn()));
+  }
+
+  @Test
   void catchesAnOlderFullsyncValueOverANewerWrite() {
     repairAfterOverflow(UnaryOperator.identity());
     assertThatThrownBy(() -> repairAfterOverflow(InjectedBugTest::repairWithFirstValues))

@@ -40,15 +40,17 @@ final class NoSilentLoss {
     }
   }
 
-  /** No member has confirmed such a delete, so only the bound permits a purge of its tombstone. */
+  /**
+   * A member has not confirmed such a delete, so only the bound permits a purge of its tombstone.
+   */
   private boolean isUnreplicated(PartitionLog log, SourceWrite write) {
+    List<PartitionLog> logs = history.partitions.get(log.partition).logs;
     return log.site.equals(write.site)
-        && history.partitions.get(log.partition).logs.stream()
-            .noneMatch(
-                other ->
-                    other.site.membershipChanged
-                        || other.dataLossNanos >= 0
-                        || (!other.equals(log) && write.isReceivedBy(other)));
+        && logs.stream()
+            .noneMatch(other -> other.site.membershipChanged || other.dataLossNanos >= 0)
+        && logs.stream()
+            .anyMatch(
+                other -> other.site.configured && !other.equals(log) && !write.isReceivedBy(other));
   }
 
   /** The list of {@code site} was on the disks that it has lost. */

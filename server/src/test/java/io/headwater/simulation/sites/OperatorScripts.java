@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 
 /** Operators' procedures that {@link InjectedBugTest} runs with and without a bug. */
@@ -37,6 +38,16 @@ final class OperatorScripts {
       setPeerLatency(sites, caller, Duration.ofMillis(1));
       sites.runForSeconds(20);
     }
+  }
+
+  /** The sink lacks a write when the handover starts. */
+  void handOverToLaggingSink() {
+    var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(2));
+    sites.dropMessages(sites.siteB, SourceMessage.Stream.class);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.deployment.simulator.schedule(Duration.ofMillis(500), sites::deliverAllMessages);
+    LosslessHandover.checkHandover(sites.deployment, sites.siteA);
+    sites.deployment.log.throwIfViolated();
   }
 
   private static void setPeerLatency(ScriptedSites sites, SiteNode node, Duration latency) {

@@ -20,8 +20,6 @@ record SiteDisks(Site site, List<SiteNode> nodes, List<SiteNode.DataDirectory> d
     deployment.log.countEvent("rollbacks of a site");
     nodes.forEach(SiteNode::losePower);
     deployment.history.recordRollback(site);
-    // Older metadata undoes commands, and other sites then repeat them.
-    deployment.operator.endedCommands.enabled = false;
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).restoreData(directories.get(index));
     }
