@@ -64,6 +64,16 @@ final class LogRecovery {
       }
     }
     if (former != null) {
+      if (former.getIntegrityOfAbsentGroups() != Integrity.DAMAGED) {
+        // A group that the suspended log did not have yet has lost nothing with it.
+        recovery
+            .groups
+            .entrySet()
+            .removeIf(
+                group ->
+                    group.getValue().getMetadata().isEmptyAndDamaged()
+                        && !former.groups.containsKey(group.getKey()));
+      }
       former.groups.forEach(recovery::restoreGroup);
     }
     recovery.judgeIntegrity();

@@ -2,8 +2,6 @@ package io.headwater.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.wal.DiskAccessException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,14 +129,7 @@ class UnreadableLogTest {
     List<String> names =
         node.data.disk().listFiles().stream().filter(name -> name.endsWith(".log")).toList();
     String fileName = names.get(index % names.size());
-    node.data
-        .disk()
-        .setAccessHook(
-            (operation, name) -> {
-              if (operation.equals("read") && name.equals(fileName)) {
-                throw new DiskAccessException("cannot read " + name, new IOException(), true);
-              }
-            });
+    node.data.disk().setUnreadableFile(fileName);
     return fileName;
   }
 }

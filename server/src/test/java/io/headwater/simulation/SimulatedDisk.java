@@ -1,6 +1,7 @@
 package io.headwater.simulation;
 
 import io.headwater.wal.Disk;
+import io.headwater.wal.DiskAccessException;
 import io.headwater.wal.DiskFullException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -103,6 +104,16 @@ public final class SimulatedDisk implements Disk {
    */
   public void setAccessHook(BiConsumer<String, String> hook) {
     accessHook = hook;
+  }
+
+  /** Makes reads of {@code fileName} fail with EIO, or of no file if it is null. */
+  public void setUnreadableFile(String fileName) {
+    setAccessHook(
+        (operation, name) -> {
+          if (operation.equals("read") && name.equals(fileName)) {
+            throw new DiskAccessException("cannot read " + name, new IOException(), true);
+          }
+        });
   }
 
   public int getFileSize(String name) {

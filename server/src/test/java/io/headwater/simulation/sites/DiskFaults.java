@@ -2,9 +2,7 @@ package io.headwater.simulation.sites;
 
 import io.headwater.simulation.SimulatedDisk;
 import io.headwater.simulation.sites.FaultInjector.Fault;
-import io.headwater.wal.DiskAccessException;
 import io.headwater.wal.StoredLogs;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -194,25 +192,23 @@ final class DiskFaults {
     SimulatedDisk disk = node.disk;
     List<String> segmentNames =
         disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
-    // The start fails if the log that replaces suspended segments is unreadable too.
-    if (!node.isRunning() || segmentNames.isEmpty() || disk.listFiles().contains("suspended")) {
+    // The start fails if the log that replaces suspended segments is unreadable or has no space.
+    if (!node.isRunning()
+        || segmentNames.isEmpty()
+        || disk.getFreeBytes() == 0
+        || disk.listFiles().contains("suspended")) {
       return;
     }
     String segmentName = RunParameters.pickElement(random, segmentNames);
     deployment.log.traceEvent(() -> "make " + segmentName + " of " + node + " unreadable");
     deployment.log.countEvent("unreadable log segments");
     node.killProcess();
-    disk.setAccessHook(
-        (operation, name) -> {
-          if (operation.equals("read") && name.equals(segmentName)) {
-            throw new DiskAccessException("cannot read " + name, new IOException(), true);
-          }
-        });
+    disk.setUnreadableFile(segmentName);
     node.startProcess();
     repairs.scheduleSiteRepair(
         node.site,
         () -> {
-          disk.setAccessHook((_, _) -> {});
+          disk.setUnreadableFile(null);
           if (node.isRunning()) {
             node.killProcess();
             node.startProcess();
