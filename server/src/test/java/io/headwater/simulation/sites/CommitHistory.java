@@ -101,6 +101,10 @@ final class CommitHistory {
   /** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
     site.dataLossNanos = log.getNanoTime();
+    partitions.getFirst().logs.stream()
+        .map(partitionLog -> partitionLog.site)
+        .filter(other -> !other.equals(site) && !hasData(other))
+        .forEach(other -> other.lackedDataAtOtherLoss = true);
     durability.recordDataLoss(site);
     silentLoss.recordDataLoss(site);
     for (PartitionHistory partition : partitions) {
@@ -205,10 +209,10 @@ final class CommitHistory {
           .forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
     PartitionHistory partition = partitions.get(partitionLog.partition);
-    if (startsServing
-        && !partitionLog.hasData
-        && isAdmissionUninformed(partition, partitionLog.site)) {
-      partition.keys.forEach(key -> forgetShownWrites(partitionLog.site, key));
+    if (startsServing && !partitionLog.hasData) {
+      partition.keys.stream()
+          .filter(key -> isAdmissionUninformed(partition, partitionLog.site, state, key))
+          .forEach(key -> forgetShownWrites(partitionLog.site, key));
     }
     if (startsServing) {
       partitionLog.resetRequested = false;
@@ -228,13 +232,18 @@ final class CommitHistory {
   }
 
   /**
-   * Returns whether the source cannot know what the emptied {@code site} has served: because it is
-   * on older disks, or because that site has followed a removed site since its own removal.
+   * Returns whether the source of {@code state} cannot know what the emptied {@code site} has
+   * served of {@code key}: because it or the source of that write is on older disks, or because the
+   * site has received the write from a removed site since its own removal.
    */
-  private static boolean isAdmissionUninformed(PartitionHistory partition, Site site) {
-    return partition.epochs.values().stream()
-            .anyMatch(epoch -> epoch.source.site.rollbackNanos >= 0)
-        || site.servedSeparateSource;
+  private static boolean isAdmissionUninformed(
+      PartitionHistory partition, Site site, ReplicaState state, KeyHistory key) {
+    SourceWrite shown = key.getTimeline(site).shownWrite;
+    EpochHistory admitting = partition.epochs.get(state.getPosition().epoch());
+    return shown.site != null
+        && (shown.precedesRollback()
+            || (admitting != null && admitting.source.site.rollbackNanos >= 0)
+            || (site.servedSeparateSource && shown.site.removalRequested));
   }
 
   private void recordKey(PartitionLog partitionLog, Observation observation) {

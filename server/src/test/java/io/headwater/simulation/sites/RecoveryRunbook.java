@@ -250,6 +250,7 @@ final class RecoveryRunbook {
                         site.dataLossNanos >= 0
                             || site.resetRequested
                             || site.membershipChanged
+                            || site.lackedDataAtOtherLoss
                             || !history.hasData(site))
                 .count()
             > 1;

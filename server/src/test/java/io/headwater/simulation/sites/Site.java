@@ -29,6 +29,9 @@ final class Site {
   /** When the site last lost, or rolled back, the disks of a majority or of all nodes, or -1. */
   long dataLossNanos = -1;
 
+  /** Whether it had not been admitted when another site lost its disks. */
+  boolean lackedDataAtOtherLoss;
+
   /** When all its nodes last rebooted with older copies of their disks, or -1. */
   long rollbackNanos = -1;
 
