@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Key;
@@ -145,6 +146,9 @@ class RestoreBesideGapTest {
     }
     sites.deployment.startNode("a-1");
     sites.promoteRestoredSite("b");
+    if (condition.equals("ignored")) {
+      admitIgnoredLearner("b", "a");
+    }
     sites.waitUntilStreaming("b");
 
     assertThat(condition.equals("ignored") ? sites.listLostKeys("a") : listPublishedKeys("b"))
@@ -177,6 +181,7 @@ class RestoreBesideGapTest {
 
     sites.restoreSource("a", backup, "b");
     sites.deployment.startNode("b-1");
+    admitIgnoredLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(listPublishedKeys("b")).isEqualTo(KEYS);
@@ -199,6 +204,7 @@ class RestoreBesideGapTest {
 
     sites.loadBackup("b", seed, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
+    admitIgnoredLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(sites.readKeys("a", "key")).containsExactly("restored");
@@ -584,6 +590,23 @@ class RestoreBesideGapTest {
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
     sites.deployment.network.healAll();
     crashSourceWhen("b", () -> hasStream("c", "b"));
+  }
+
+  /** The restored source cannot know what {@code sink} has served on its former disks. */
+  private void admitIgnoredLearner(String source, String sink) {
+    sites.runForSeconds(60);
+    var operations = sites.deployment.getOperations(TakeoverScript.getNode(source));
+    assertThat(
+            sites
+                .deployment
+                .awaitResult(operations.getStatus())
+                .sinks()
+                .getFirst()
+                .waiting()
+                .requiredCommand())
+        .isEqualTo(WaitCause.Command.SINK_RESET);
+    sites.deployment.awaitResult(
+        operations.resetSink(sink, /* confirmed= */ true, /* force= */ false));
   }
 
   private void startTwoSites(String settings) {

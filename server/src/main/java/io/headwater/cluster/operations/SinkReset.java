@@ -112,7 +112,18 @@ record SinkReset(
     return approveAdmission(document, force)
         .updateSinkSettings(sink, settings -> settings.withEpochOverride(override))
         .withMembership(
-            document.membership().updateSite(sink, site -> site.withReconciledEpoch(Epochs.NONE)));
+            document.membership().updateSite(sink, site -> resetMember(document, site)));
+  }
+
+  /** A site of another deployment joins as a new one, unless it is known to have been a voter. */
+  private SiteMember resetMember(SiteMetadata document, SiteMember member) {
+    boolean joins =
+        member.incarnation() == SiteMember.UNKNOWN_INCARNATION
+            && report != null
+            && report.epochs().isForeignTo(document.epochs());
+    return member
+        .withIncarnation(joins ? SiteMember.NO_INCARNATION : member.incarnation())
+        .withReconciledEpoch(Epochs.NONE);
   }
 
   /** A sink that the source refuses never lists its writes, so waiting would not help. */

@@ -143,6 +143,9 @@ public final class PromotionQuorum {
         membership.isMember(candidate) && hasMajority()
             ? forkMembership.changeState(candidate, SiteMember.State.MEMBER)
             : forkMembership;
+    boolean hasMembership =
+        listReports().stream()
+            .anyMatch(report -> report.membership().revision().epoch() != Epochs.NONE);
     for (SiteMember site : result.sites()) {
       if (site.incarnation() != SiteMember.NO_INCARNATION || site.name().equals(candidate)) {
         continue;
@@ -150,7 +153,7 @@ public final class PromotionQuorum {
       SiteAnswer answer = answers.get(site.name());
       if (answer != null && answer.report().isVoter()) {
         result = result.putSite(site.withIncarnation(answer.report().incarnation()));
-      } else if (forced && (answer == null || membership.revision().epoch() != Epochs.NONE)) {
+      } else if (forced && (answer == null || hasMembership)) {
         result = result.putSite(site.withIncarnation(SiteMember.UNKNOWN_INCARNATION));
       }
     }

@@ -267,6 +267,30 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void emptiedSinkNeedsAResetIfOnlyALearnerHasKeptTheMembers() {
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.replicateWrite(sites.siteA, key, sites.siteC);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.wipeSite(sites.siteB);
+    sites.runForSeconds(10);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteA);
+    sites.wipeSite(sites.siteC);
+    sites.startRestore(sites.siteA, backup, /* asSource= */ false);
+    sites.waitUntil(sites.deployment.operator::isIdle);
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(5);
+
+    sites.forcePromotion(sites.siteA, 0);
+    sites.deliverAllMessages();
+    sites.runForSeconds(20);
+
+    assertThat(sites.getStatus(sites.siteC).waiting().requiredCommand())
+        .isIn(Command.SINK_RESET, Command.SINK_RESET_FORCE);
+  }
+
+  @Test
   void resetContinuesAfterItsSourceIsPromotedAgain() {
     Operator operator = sites.deployment.operator;
     sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
