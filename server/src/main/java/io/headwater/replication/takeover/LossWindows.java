@@ -73,8 +73,20 @@ public final class LossWindows {
     ReplicationState state = context.state();
     long nowMillis = context.getClock().getWallTimeMillis();
     History known = state.history;
+    // Other partitions may have forked such an epoch earlier, and may not report it yet.
+    List<SiteDirective.KnownEpoch> reportedEpochs =
+        context.getDirective().knownEpochs().stream()
+            .filter(epoch -> epoch.epoch() < known.getLastEpoch())
+            .filter(
+                epoch ->
+                    hello.periods().stream().anyMatch(period -> period.epoch() == epoch.epoch()))
+            .toList();
     History merged =
-        closePeriods(known.mergePeriods(hello.periods()), site, state.epoch, nowMillis);
+        closePeriods(
+            addKnownEpochs(known, reportedEpochs).mergePeriods(hello.periods()),
+            site,
+            state.epoch,
+            nowMillis);
     // A window that closes now ends no earlier on this site's clock either.
     merged =
         merged.updatePeriods(

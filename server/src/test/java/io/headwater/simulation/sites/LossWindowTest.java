@@ -23,6 +23,33 @@ final class LossWindowTest {
   private final ScriptedSites sites = ScriptedSites.startSites(1);
 
   @Test
+  void windowThatOnlyOnePartitionKnowsStartsBeforeTheForksOfAllPartitions() {
+    // With five sites, no ratification adds the known epochs to all partitions.
+    var five = ScriptedSites.startSites(RunParameters.createDefault(1, 2, 12).withSiteCount(5));
+    five.isolateSite(five.siteC);
+    five.deployment.packets.filter = (_, _, partition, _) -> partition == 1;
+    five.writeKey(five.siteA, five.getKey(1, 0));
+    var promotion = five.deployment.operator.forcePromotion(five.siteB, 0);
+    five.waitUntil(() -> five.getLog(five.siteB).isSource());
+    Instant writeTime = five.getWallTime(five.siteB);
+    five.writeKey(five.siteB, five.getKey(0, 0));
+    five.runForSeconds(1);
+    five.deliverAllMessages();
+    five.requireResult(promotion);
+    five.runForSeconds(2);
+    five.forcePromotion(five.siteC, 2);
+
+    five.deployment.packets.filter = (_, _, partition, _) -> partition == 0;
+    five.connectOnly(five.siteA, five.siteC);
+    five.runForSeconds(5);
+
+    assertThat(five.getStatus(five.siteC).promotion().windows())
+        .filteredOn(window -> window.source().equals(five.siteB.name))
+        .singleElement()
+        .satisfies(window -> assertThat(window.start()).isBeforeOrEqualTo(writeTime));
+  }
+
+  @Test
   void windowOfAResetSourceEndsOnItsOwnClock() {
     sites.siteA.nodes.forEach(node -> node.jumpClock(Duration.ofHours(2).toMillis()));
     sites.isolateSite(sites.siteA);
