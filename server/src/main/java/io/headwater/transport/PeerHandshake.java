@@ -9,8 +9,8 @@ import io.headwater.transport.PeerNetwork.Channel;
  * The first message on a peer connection, sent by the node that opened it.
  *
  * <pre>
- * handshake:       "HWPR" | version:u8 | siteName:string | sender:varint | receiver:varint | channel:u8
- *                  | siteId:i64
+ * handshake:       "HWPR" | version:u8 | {@link ClusterVersionRange} | siteName:string | sender:varint
+ *                  | receiver:varint | channel:u8 | siteId:i64
  * reply:           refusal:string, empty if accepted
  * then, forward:   the channel's messages, unchanged
  * then, backward:  receivedMessageCount:varint, after each tick in which messages arrived
@@ -23,9 +23,8 @@ record PeerHandshake(
 
   @SuppressWarnings("EnumOrdinal") // Reordering the channels requires a new FORMAT_VERSION.
   byte[] encode() {
-    return new ByteWriter()
-        .writeInt(MAGIC)
-        .writeByte(FORMAT_VERSION)
+    return ClusterVersionRange.SUPPORTED
+        .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
         .writeString(siteName)
         .writeVarint(senderNodeId)
         .writeVarint(receiverNodeId)
@@ -41,6 +40,7 @@ record PeerHandshake(
       throw new MalformedDataException("this is a peer_address; expected a peer handshake");
     }
     reader.readFormatVersion("peer handshake", FORMAT_VERSION);
+    ClusterVersionRange.checkHandshake(reader);
     String siteName = reader.readString();
     int senderNodeId = reader.readVarintAsInt();
     int receiverNodeId = reader.readVarintAsInt();

@@ -2,9 +2,13 @@ package io.headwater.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.cluster.metadata.StoredMetadata;
+import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
@@ -43,6 +47,35 @@ class IncompatibleReleaseTest {
                     .contains(
                         "Headwater 0.1.0 cannot connect to a node of Headwater "
                             + Release.VERSION));
+  }
+
+  @Test
+  void acceptsOnlyBuildsWithACommonClusterVersion() {
+    var addresses = getAddresses("a-1");
+    // The bytes after the handshake's version are the lowest and the highest cluster version.
+    String linkFields = "\1b\1a" + (char) deployment.configs.partitionCount() + "\0";
+    String peerFields = "\1a\1\0\0" + "\0".repeat(Long.BYTES);
+
+    assertThat(sendHandshake(addresses.link().toString(), "HWLK\5\1\2" + linkFields)).isEmpty();
+    assertThat(sendHandshake(addresses.peer().toString(), "HWPR\5\1\2" + peerFields)).isEmpty();
+    assertThat(
+            List.of(
+                sendHandshake(addresses.link().toString(), "HWLK\5\2\3" + linkFields),
+                sendHandshake(addresses.peer().toString(), "HWPR\5\2\3" + peerFields)))
+        .allSatisfy(
+            refusal -> assertThat(refusal).contains("cluster_version 2 to 3", "supports 1 to 1"));
+    assertThat(deployment.getStatus("a-1").clusterVersion()).isOne();
+  }
+
+  @Test
+  void refusesToStartInASiteWithAHigherClusterVersion() {
+    var store = deployment.hosts.get("a-1").store;
+    ObjectNode stored = Json.MAPPER.valueToTree(StoredMetadata.loadFrom(store, "a"));
+    stored.withObjectProperty("document").put("cluster_version", 2);
+    Json.MAPPER.convertValue(stored, StoredMetadata.class).saveTo(store, () -> {});
+
+    assertThatThrownBy(() -> StoredMetadata.loadFrom(store, "a"))
+        .hasMessageContainingAll("cluster_version=2", "supports 1 to 1");
   }
 
   @Test

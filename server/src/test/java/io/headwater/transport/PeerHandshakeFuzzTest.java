@@ -16,7 +16,8 @@ class PeerHandshakeFuzzTest {
               assertThat(PeerHandshake.decode(handshake.encode())).isEqualTo(handshake);
               return handshake.channel();
             },
-            new PeerHandshake("site-a", 1, 2, PeerNetwork.Channel.CONTROL, 7).encode());
+            new PeerHandshake("site-a", 1, 2, PeerNetwork.Channel.CONTROL, 7).encode(),
+            new PeerHandshake("b", 300, 0, PeerNetwork.Channel.PUBLISH, -1).encode());
 
     assertThat(channels).containsExactlyInAnyOrder(PeerNetwork.Channel.values());
   }

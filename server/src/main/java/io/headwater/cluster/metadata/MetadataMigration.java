@@ -58,7 +58,7 @@ final class MetadataMigration {
     return new SiteMetadata(
         document.revision(),
         document.siteId(),
-        SiteMetadata.CLUSTER_VERSION,
+        /* clusterVersion= */ 1,
         document.layout(),
         migrateEpochs(document, source),
         migrateMembership(document, siteName, source),

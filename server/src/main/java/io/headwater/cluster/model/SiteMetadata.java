@@ -4,6 +4,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.transport.ClusterVersionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,8 +37,8 @@ public record SiteMetadata(
     @Nullable Drain drain,
     @Nullable WaitCause waitCause,
     @Nullable PromotionReport promotion) {
-  /** The cluster version of this release. */
-  public static final int CLUSTER_VERSION = 1;
+  /** The cluster version of a site that this release creates. */
+  public static final int CLUSTER_VERSION = ClusterVersionRange.SUPPORTED.highest();
 
   /** A switchover's pause of writes, which ends by itself after {@code timeoutMillis}. */
   public record Drain(long drainId, String target, int coordinatorNodeId, long timeoutMillis) {}

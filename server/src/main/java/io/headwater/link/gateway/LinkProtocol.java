@@ -5,6 +5,7 @@ import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.compression.FrameEncoder;
 import io.headwater.link.pacing.RelayCredit;
+import io.headwater.transport.ClusterVersionRange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ import java.util.Map;
  * The messages of a link connection, which carries frames from a sender to a gateway.
  *
  * <pre>
- * sender:   "HWLK" | version:u8 | senderSite:string | gatewaySite:string | partitionCount:varint
- *           | relay:u8
+ * sender:   "HWLK" | version:u8 | {@link ClusterVersionRange} | senderSite:string
+ *           | gatewaySite:string | partitionCount:varint | relay:u8
  * gateway:  refusal:string, empty if accepted | unroutableCount:varint, absent if 0
  * sender:   chunk = endsFrame:u8 | part of a frame; an empty part is a heartbeat
  * gateway:  status = 0:u8 | undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
@@ -41,9 +42,8 @@ final class LinkProtocol {
   /** The first message of a connection; {@code relay} enables reports and references. */
   record Handshake(String senderSite, String gatewaySite, int partitionCount, boolean relay) {
     byte[] encode() {
-      return new ByteWriter()
-          .writeInt(MAGIC)
-          .writeByte(FORMAT_VERSION)
+      return ClusterVersionRange.SUPPORTED
+          .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
           .writeString(senderSite)
           .writeString(gatewaySite)
           .writeVarint(partitionCount)
@@ -57,6 +57,7 @@ final class LinkProtocol {
         throw new MalformedDataException("this is a link_address; expected a link handshake");
       }
       reader.readFormatVersion("link handshake", FORMAT_VERSION);
+      ClusterVersionRange.checkHandshake(reader);
       return new Handshake(
           reader.readString(), reader.readString(), reader.readVarintAsInt(), reader.readBoolean());
     }
