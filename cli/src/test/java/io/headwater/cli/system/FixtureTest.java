@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -71,6 +72,23 @@ class FixtureTest {
             SOURCE, "lost-writes", "apply", "--yes", "--overwrite", "--json", epochOption);
     assertThat(applied.parseJson().required("pre_upgrade_count").asInt()).isOne();
     assertThat(applied.errors()).contains("1 applied keys were lost before an upgrade");
+  }
+
+  /** Bug 360. The source is lost before the upgraded sink has had any contact with it. */
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void windowOfAnUpgradedSinkStartsAtItsLastMark(Path file) throws IOException {
+    Fixture.startSites(deployment, 2);
+    deployment.registerResource(new Fixture(file)).installDataDirectories(deployment);
+    Instant startTime = Instant.now();
+    deployment.runLocal("up", "--cut");
+    deployment.runOnSite("kill", SOURCE);
+
+    JsonNode report = runAdmin(SINK, "promote --yes");
+
+    assertThat(Instant.parse(report.at("/loss_window/start").asText()))
+        .isEqualTo(Instant.parse(report.required("complete_through").asText()))
+        .isStrictlyBetween(Instant.parse("2020-01-01T00:00:00Z"), startTime);
   }
 
   @ParameterizedTest
