@@ -12,6 +12,7 @@ import io.headwater.partition.log.KeyMutation;
 import io.headwater.partition.log.PartitionEntry;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.ReplicationStateChange;
 import io.headwater.partition.log.StoreHeader;
 import io.headwater.partition.read.ReadPipeline;
 import io.headwater.partition.read.RestartReadGate;
@@ -41,7 +42,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -395,14 +395,15 @@ public final class Replica implements ReadPipeline.Host {
       restoredCopyId = entry.restoredCopyId();
       entry.rows().forEach(row -> row.addToBatch(batch));
       queue.applyEntry(next.state(), entry, batch, current != null);
-      if (entry.state().role() != next.state().role()) {
+      ReplicationStateChange change = entry.replicationState();
+      byte[] replicationState =
+          change == null ? next.replicationState() : change.applyTo(next.replicationState());
+      // No read may see the changes that follow this entry in the batch.
+      if (entry.state().role() != next.state().role()
+          || (change != null && !stateFormat.hasData(replicationState))) {
         reads.setReadable(false);
       }
-      next =
-          new StoreHeader(
-              raftEntry.position(),
-              entry.state(),
-              Objects.requireNonNullElse(entry.replicationState(), next.replicationState()));
+      next = new StoreHeader(raftEntry.position(), entry.state(), replicationState);
     }
     reads.prepareState(next.state());
     if (restoredCopyId == 0) {

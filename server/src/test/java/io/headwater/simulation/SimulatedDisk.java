@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
   private final List<TreeMap<String, Inode>> directoryVersions =
       new ArrayList<>(List.of(new TreeMap<>()));
 
+  private long writtenBytes;
   private boolean full;
   private long freeBytes = 1L << 40;
   private boolean syncFailing;
@@ -118,6 +119,10 @@ public final class SimulatedDisk implements Disk {
 
   public int getFileSize(String name) {
     return findInode(name).cached.size;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   public long getUsedBytes() {
@@ -252,6 +257,7 @@ public final class SimulatedDisk implements Disk {
           if (disk.full && position + length > cached.size) {
             throw new DiskFullException("simulated disk is full");
           }
+          disk.writtenBytes += length;
           cached.write((int) position, source, 0, length);
           unsyncedWrites.add(new Write((int) position, Arrays.copyOf(source, length)));
         }

@@ -7,6 +7,7 @@ import io.headwater.partition.log.EntryCosts;
 import io.headwater.partition.log.KeyMutation;
 import io.headwater.partition.log.PartitionEntry;
 import io.headwater.partition.log.PartitionState;
+import io.headwater.partition.log.ReplicationStateChange;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -44,6 +45,10 @@ public final class EntryBuilder {
   private List<KeyMutation> mutations = new ArrayList<>();
   private List<PartitionEntry.RowChange> rows = new ArrayList<>();
   private byte @Nullable [] replicationState;
+
+  /** The last state in an entry of this term. A leader's first one is logged whole. */
+  private byte[] proposedReplicationState = new byte[0];
+
   private UnappliedChanges.PendingEntry pendingEntry = new UnappliedChanges.PendingEntry();
   private boolean queued;
   private long entryBytes;
@@ -196,7 +201,7 @@ public final class EntryBuilder {
     PartitionEntry entry =
         new PartitionEntry(
             state,
-            replicationState,
+            takeReplicationStateChange(),
             rows,
             queued,
             encodedChanges,
@@ -212,11 +217,20 @@ public final class EntryBuilder {
     group.propose(term, entry.encodeEntry(), index -> proposed.index = index, onCommitted);
     mutations = new ArrayList<>();
     rows = new ArrayList<>();
-    replicationState = null;
     queued = false;
     entryBytes = 0;
     restoredCopyId = 0;
     pending.clearLoadedStates();
+  }
+
+  private @Nullable ReplicationStateChange takeReplicationStateChange() {
+    if (replicationState == null) {
+      return null;
+    }
+    var change = ReplicationStateChange.computeChange(proposedReplicationState, replicationState);
+    proposedReplicationState = replicationState;
+    replicationState = null;
+    return change;
   }
 
   public UnappliedChanges.PendingEntry getPendingEntry() {

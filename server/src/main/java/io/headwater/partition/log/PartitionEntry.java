@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The payload of a partition's Raft entry. The format is one version byte and then the components.
  *
  * @param state the state after the entry
- * @param replicationState the new replication state, or null if it is unchanged
+ * @param replicationState null if it is unchanged
  * @param queued whether {@code changes} also become a row of the real-time queue
  * @param changes see {@link Change#encodeChanges}
  * @param writes a {@link LoggedWrite} for each change, if {@code hasLoggedWrites}
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartitionEntry(
     PartitionState state,
-    byte @Nullable [] replicationState,
+    @Nullable ReplicationStateChange replicationState,
     List<RowChange> rows,
     boolean queued,
     byte[] changes,
@@ -88,7 +88,7 @@ public record PartitionEntry(
         reader.readFormatVersion("partition log entry", OLDEST_READ_VERSION, FORMAT_VERSION);
     return new PartitionEntry(
         PartitionState.readFrom(reader),
-        reader.readBoolean() ? reader.readSizedBytes() : null,
+        ReplicationStateChange.readNullable(reader),
         reader.readList(input -> RowChange.readFrom(input, version)),
         reader.readBoolean(),
         reader.readSizedBytes(),
@@ -115,7 +115,8 @@ public record PartitionEntry(
     }
     ByteWriter writer = ByteWriter.createGathering(capacity).writeByte(FORMAT_VERSION);
     state.writeTo(writer);
-    writer.writeNullableBytes(replicationState).writeList(rows, RowChange::writeTo);
+    ReplicationStateChange.writeNullable(replicationState, writer)
+        .writeList(rows, RowChange::writeTo);
     writer.writeBoolean(queued).writeSizedBytes(changes);
     writer.writeSizedBytes(writes);
     if (restoredCopyId != 0) {

@@ -10,8 +10,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record History(long createdMillis, List<Branch> branches, List<SourcePeriod> periods) {
   public static final History EMPTY = new History(0, List.of(), List.of());
 
-  /**
-   * Every entry of a sink holds the history. Older markers are dropped, and then separate nothing.
-   */
+  /** Older markers are dropped, and then separate nothing. */
   static final int MAX_MARKER_COUNT = 64;
 
   /**
@@ -133,8 +133,9 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
       return other.mergePeriods(periods);
     }
     List<Branch> merged = new ArrayList<>(other.branches);
-    merged.removeIf(
-        branch -> branches.stream().anyMatch(own -> own.hasIdentity(branch.epoch, branch.id)));
+    Set<Map.Entry<Long, Integer>> identities =
+        branches.stream().map(own -> Map.entry(own.epoch, own.id)).collect(Collectors.toSet());
+    merged.removeIf(branch -> identities.contains(Map.entry(branch.epoch, branch.id)));
     merged.addAll(branches);
     return new History(createdMillis, dropOldMarkers(merged), periods).mergePeriods(other.periods);
   }
@@ -172,7 +173,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
 
   /** Returns the head's lineage of {@code slotGroup}, the head first. */
   public List<Segment> listLineage(int slotGroup) {
-    return listSegments(slotGroup, getHead());
+    return listSegments(slotGroup, getHead(), Epochs.NONE);
   }
 
   /**
@@ -191,7 +192,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
    */
   public @Nullable HistoryPosition findPosition(int slotGroup, Version version) {
     // The position at which a marker starts belongs to the earlier branch.
-    for (Segment segment : listSegments(slotGroup, getHead()).reversed()) {
+    for (Segment segment : listSegments(slotGroup, getHead(), version.epoch()).reversed()) {
       if (segment.branch.epoch == version.epoch() && !version.isAfter(segment.end)) {
         return new HistoryPosition(version, segment.branch.id);
       }
@@ -228,8 +229,21 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
    */
   public HistoryPosition findCommonPosition(
       int slotGroup, HistoryPosition first, HistoryPosition second) {
-    List<Segment> secondSegments = listSegments(slotGroup, second);
-    for (Segment segment : listSegments(slotGroup, first)) {
+    // Usually one position derives from the other, and the earlier epochs need not be visited.
+    long minEpoch = Math.min(first.getEpoch(), second.getEpoch());
+    if (minEpoch == Epochs.NONE) {
+      return HistoryPosition.ZERO;
+    }
+    HistoryPosition common = findCommonPosition(slotGroup, first, second, minEpoch);
+    return common.equals(HistoryPosition.ZERO)
+        ? findCommonPosition(slotGroup, first, second, Epochs.NONE)
+        : common;
+  }
+
+  private HistoryPosition findCommonPosition(
+      int slotGroup, HistoryPosition first, HistoryPosition second, long minEpoch) {
+    List<Segment> secondSegments = listSegments(slotGroup, second, minEpoch);
+    for (Segment segment : listSegments(slotGroup, first, minEpoch)) {
       for (Segment other : secondSegments) {
         if (segment.branch.hasIdentity(other.branch.epoch, other.branch.id)) {
           return new HistoryPosition(Version.min(segment.end, other.end), segment.branch.id);
@@ -255,12 +269,15 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
     return null;
   }
 
-  /** Returns the lineage of {@code slotGroup} through {@code end}, the last segment first. */
-  private List<Segment> listSegments(int slotGroup, HistoryPosition end) {
+  /**
+   * Returns the lineage of {@code slotGroup} from {@code minEpoch} through {@code end}, the last
+   * segment first.
+   */
+  private List<Segment> listSegments(int slotGroup, HistoryPosition end, long minEpoch) {
     List<Segment> segments = new ArrayList<>();
     HistoryPosition position = end;
     for (int index = findBranchIndex(position, 0);
-        index >= 0;
+        index >= 0 && position.getEpoch() >= minEpoch;
         index = findBranchIndex(position, index)) {
       Branch branch = branches.get(index);
       if (segments.size() == branches.size()) {

@@ -37,8 +37,6 @@ public final class ReplicationState {
    */
   public boolean learner = true;
 
-  public History history = History.EMPTY;
-
   /** See {@link GroupPositions}, also for {@link #groups}. */
   public Coverage coverage = new Coverage();
 
@@ -53,8 +51,14 @@ public final class ReplicationState {
 
   public final SourceState source = new SourceState();
   public final SinkState sink = new SinkState();
-  public final TakeoverState takeover = new TakeoverState();
   public Incidents incidents = new Incidents();
+  public final TakeoverState takeover = new TakeoverState();
+
+  /** It is encoded last, because a log entry omits the unchanged end of the encoding. */
+  public History history = History.EMPTY;
+
+  private @Nullable History encodedHistory;
+  private byte[] historyBytes = new byte[0];
 
   /**
    * The state of the conversion of tables.
@@ -79,7 +83,7 @@ public final class ReplicationState {
     state.epoch = reader.readLong();
     state.sourceSite = reader.readString();
     state.learner = reader.readBoolean();
-    state.history = History.readFrom(reader);
+
     state.coverage = Coverage.readFrom(reader);
     state.groups = SlotGroupMap.readFrom(reader, GroupState::readFrom);
     state.clockOffset = ClockOffset.readFrom(reader);
@@ -89,14 +93,24 @@ public final class ReplicationState {
             input -> new TableMigration(input.readString(), input.readVarintAsInt()));
     state.source.readFrom(reader);
     state.sink.readFrom(reader);
-    state.takeover.readFrom(reader);
     state.incidents = Incidents.readFrom(reader, FORMAT_VERSION);
+    state.takeover.readFrom(reader);
+    state.history = History.readFrom(reader);
     return state;
   }
 
   public byte[] encodeState() {
-    ByteWriter writer = new ByteWriter(512).writeByte(FORMAT_VERSION).writeBoolean(mayServe());
-    history.writeTo(writer.writeLong(epoch).writeString(sourceSite).writeBoolean(learner));
+    if (!history.equals(encodedHistory)) {
+      var historyWriter = new ByteWriter();
+      history.writeTo(historyWriter);
+      historyBytes = historyWriter.toByteArray();
+    }
+    encodedHistory = history;
+    ByteWriter writer =
+        new ByteWriter(512 + historyBytes.length)
+            .writeByte(FORMAT_VERSION)
+            .writeBoolean(mayServe());
+    writer.writeLong(epoch).writeString(sourceSite).writeBoolean(learner);
     coverage.writeTo(writer);
     groups.writeTo(writer, GroupState::writeTo);
     clockOffset.writeTo(writer);
@@ -107,9 +121,9 @@ public final class ReplicationState {
             output.writeString(migration.offeringSink).writeVarint(migration.slot));
     source.writeTo(writer);
     sink.writeTo(writer);
-    takeover.writeTo(writer);
     incidents.writeTo(writer);
-    return writer.toByteArray();
+    takeover.writeTo(writer);
+    return writer.writeBytes(historyBytes).toByteArray();
   }
 
   /** Returns whether nothing shows that the partition lacks data that clients have seen. */
