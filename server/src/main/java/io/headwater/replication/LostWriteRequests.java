@@ -261,7 +261,7 @@ final class LostWriteRequests {
     if (selection.partial() ? listing : LostWriteExporter.mayHaveUnlistedWrites(context)) {
       throw new RequestRefusedException(
           "this site has not finished rejoining its source; if no source can repair it, `list` and `discard` accept --partial",
-          /* retryable= */ isSourceReachable());
+          /* retryable= */ selection.partial() || isSourceReachable());
     }
   }
 
