@@ -288,6 +288,8 @@ class LargeOperationTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 8 << 20})
   void largeWriteDoesNotWaitForASlowWriteOfAnotherSlot(int announcedBytes) {
+    // Followers that applied the first write inside the slow one would charge its RequestBudget.
+    deployment.simulator.runFor(Duration.ofSeconds(1));
     List<String> events = new ArrayList<>();
     List<CompletableFuture<Failure>> later = new ArrayList<>();
     var slow =

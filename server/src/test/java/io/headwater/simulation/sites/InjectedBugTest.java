@@ -82,8 +82,8 @@ final class InjectedBugTest {
 
   @Test
   void catchesAReplicaWithAnotherBase() {
-    runLoad(UnaryOperator.identity());
-    assertThatThrownBy(() -> runLoad(InjectedBugTest::rebaseKnownRecords))
+    patchAllKeys(UnaryOperator.identity());
+    assertThatThrownBy(() -> patchAllKeys(InjectedBugTest::rebaseKnownRecords))
         .hasMessageStartingWith("EqualBases:");
   }
 
@@ -283,12 +283,12 @@ final class InjectedBugTest {
     sites.checkConvergence();
   }
 
-  private static void runLoad(UnaryOperator<PartitionStore> storeDecorator) {
+  private static void patchAllKeys(UnaryOperator<PartitionStore> storeDecorator) {
     var sites = new ScriptedSites(1, RunParameters.createDefault(3, 1, 12));
     sites.deployment.storeDecorator = storeDecorator;
     sites.startNodes();
-    sites.deployment.clients.startLoad(40);
-    sites.runForSeconds(5);
+    // Without reads, only leaders know the records.
+    IntStream.range(0, 4).forEach(_ -> sites.writeAllKeys(sites.siteA));
     sites.checkConvergence();
   }
 
