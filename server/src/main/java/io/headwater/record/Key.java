@@ -66,6 +66,16 @@ public final class Key implements Comparable<Key> {
         : owner.withSuffix(reader.readBytes(reader.getRemaining()));
   }
 
+  /** Like the other overload, for a key whose {@code hash} is known. */
+  public static Key decodeKey(byte[] buffer, int start, int end, long hash) {
+    var reader = new ByteReader(buffer, start, end - start);
+    byte[] bytes = reader.readSizedBytes();
+    return new Key(
+        bytes,
+        reader.getRemaining() == 0 ? NO_SUFFIX : reader.readBytes(reader.getRemaining()),
+        hash);
+  }
+
   /** Reads what {@link #writeTo} wrote. */
   public static Key readFrom(ByteReader reader) {
     int start = reader.skipBytes(reader.readVarintAsInt());

@@ -88,9 +88,7 @@ abstract class AbstractPartitionView implements PartitionView {
             ? RowKeys.getLeafStart(Key.LEAF_COUNT)
             : RowKeys.getHashStart(range.last() + 1),
         (rowKey, value) ->
-            visitor.test(
-                RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET),
-                MetadataRow.decodeMetadata(rowKey, value)));
+            visitor.test(RowKeys.decodeKey(rowKey), MetadataRow.decodeMetadata(rowKey, value)));
   }
 
   @Override

@@ -15,7 +15,7 @@ record BufferedView(BufferedChanges changes, EngineView stored) implements Engin
     return switch (family) {
       case STATE -> changes.stateRows().getValue(stored, rowKey);
       case METADATA, RECORDS -> {
-        KeyChange change = changes.findChange(RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET));
+        KeyChange change = changes.findChange(RowKeys.decodeKey(rowKey));
         byte[] storedValue =
             change == null || change.needsStoredValue(family)
                 ? stored.getValue(family, rowKey)

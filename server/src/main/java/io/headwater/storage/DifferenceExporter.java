@@ -160,7 +160,7 @@ final class DifferenceExporter implements DatabaseExporter {
           lastKey = null;
           break;
         }
-        lastKey = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
+        lastKey = RowKeys.decodeKey(cursor.getKey());
         MetadataRow row = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!isChanged(lastKey.getLeaf(), row.metadata())) {
           fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row));

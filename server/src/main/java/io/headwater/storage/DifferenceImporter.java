@@ -139,7 +139,7 @@ final class DifferenceImporter {
       while (cursor.advanceRow()) {
         MetadataRow previous = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
         if (!fingerprints.remove(DifferenceFormat.computeFingerprint(cursor.getKey(), previous))) {
-          Key key = RowKeys.decodeKey(cursor.getKey(), RowKeys.KEY_OFFSET);
+          Key key = RowKeys.decodeKey(cursor.getKey());
           ReceivedKey next = states.remove(key);
           batch.changeKey(
               next == null

@@ -1,41 +1,42 @@
 package io.headwater.storage;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps key hashes to addresses. It has one hash table per leading byte of the hash, so that an
- * ordered iteration sorts only the tables that it reaches. Thread-safe.
+ * ordered iteration sorts only the tables that it reaches. A table holds each hash beside its
+ * address, so that a lookup misses the processor's cache once. Thread-safe.
  */
 final class HashIndex {
   static final long ABSENT = 0;
 
-  private static final int TABLE_BYTES = 192;
+  private static final int TABLE_COUNT = 1 << Byte.SIZE;
+  private static final int INITIAL_SLOT_COUNT = 4;
+  private static final int ARRAY_OVERHEAD_BYTES = 32;
 
-  /** Two longs in a table that has just doubled. */
-  private static final int ENTRY_BYTES = 44;
+  /** A slot is a hash and then its address. At most three quarters of a table's slots are used. */
+  private final long[][] tables = new long[TABLE_COUNT][];
 
-  private final @Nullable Long2LongOpenHashMap[] tables = new Long2LongOpenHashMap[1 << Byte.SIZE];
+  private final int[] hashCounts = new int[TABLE_COUNT];
   private long heapBytes;
 
   synchronized long getAddress(long hash) {
-    Long2LongOpenHashMap table = tables[getTableIndex(hash)];
-    return table == null ? ABSENT : table.get(hash);
+    long[] table = tables[getTableIndex(hash)];
+    return table == null ? ABSENT : table[findSlot(table, hash) + 1];
   }
 
   synchronized void putAddress(long hash, long address) {
-    Long2LongOpenHashMap table = tables[getTableIndex(hash)];
-    if (table == null) {
-      table = new Long2LongOpenHashMap(2);
-      tables[getTableIndex(hash)] = table;
-      heapBytes += TABLE_BYTES;
+    int tableIndex = getTableIndex(hash);
+    long[] table = tables[tableIndex];
+    if (table == null || hashCounts[tableIndex] >= table.length / 8 * 3) {
+      table = growTable(tableIndex);
     }
-    if (table.put(hash, address) == ABSENT) {
-      heapBytes += ENTRY_BYTES;
-    }
+    int slot = findSlot(table, hash);
+    hashCounts[tableIndex] += table[slot + 1] == ABSENT ? 1 : 0;
+    table[slot] = hash;
+    table[slot + 1] = address;
   }
 
   synchronized long getHeapBytes() {
@@ -54,8 +55,40 @@ final class HashIndex {
   }
 
   private synchronized long[] copyHashes(int tableIndex) {
-    Long2LongOpenHashMap table = tables[tableIndex];
-    return table == null ? new long[0] : table.keySet().toLongArray();
+    long[] table = tables[tableIndex];
+    long[] hashes = new long[hashCounts[tableIndex]];
+    for (int slot = 0, count = 0; count < hashes.length; slot += 2) {
+      if (table[slot + 1] != ABSENT) {
+        hashes[count++] = table[slot];
+      }
+    }
+    return hashes;
+  }
+
+  private long[] growTable(int tableIndex) {
+    long[] previous = tables[tableIndex];
+    long[] table = new long[previous == null ? 2 * INITIAL_SLOT_COUNT : 2 * previous.length];
+    for (int slot = 0; previous != null && slot < previous.length; slot += 2) {
+      if (previous[slot + 1] != ABSENT) {
+        System.arraycopy(previous, slot, table, findSlot(table, previous[slot]), 2);
+      }
+    }
+    heapBytes +=
+        previous == null
+            ? ARRAY_OVERHEAD_BYTES + (long) Long.BYTES * table.length
+            : (long) Long.BYTES * previous.length;
+    tables[tableIndex] = table;
+    return table;
+  }
+
+  /** Returns the offset of the slot that has {@code hash}, or else of the free one for it. */
+  private static int findSlot(long[] table, long hash) {
+    int mask = table.length - 2;
+    int slot = (int) hash & mask;
+    while (table[slot + 1] != ABSENT && table[slot] != hash) {
+      slot = (slot + 2) & mask;
+    }
+    return slot;
   }
 
   private static int getTableIndex(long hash) {

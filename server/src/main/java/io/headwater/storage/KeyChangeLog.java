@@ -130,7 +130,11 @@ final class KeyChangeLog {
 
   /** Returns the effect of the entries of {@code key} below {@code endAddress}, if it has any. */
   @Nullable KeyChange findChange(Key key, long endAddress) {
-    Entry newest = findLastEntry(key, endAddress);
+    return findChange(readEntry(index.getAddress(key.getHash())), key, endAddress);
+  }
+
+  private @Nullable KeyChange findChange(@Nullable Entry head, Key key, long endAddress) {
+    Entry newest = findEntry(head, key, endAddress);
     if (newest == null) {
       return null;
     }
@@ -178,10 +182,17 @@ final class KeyChangeLog {
     return () -> {
       KeyChange change = null;
       while (change == null && (!keysOfHash.isEmpty() || hashes.hasNext())) {
-        Entry entry = keysOfHash.isEmpty() ? readEntry(index.getAddress(hashes.nextLong())) : null;
-        while (entry != null) {
-          keysOfHash.add(entry.readKey());
-          entry = entry.hasFlag(COLLISION_FLAG) ? readEntry(entry.previousAddress) : null;
+        if (keysOfHash.isEmpty()) {
+          long hash = hashes.nextLong();
+          Entry head = Objects.requireNonNull(readEntry(index.getAddress(hash)));
+          if (!head.hasFlag(COLLISION_FLAG)) {
+            change = findChange(head, head.readKey(hash), endAddress);
+            continue;
+          }
+          for (Entry entry = head; entry != null; ) {
+            keysOfHash.add(entry.readKey(hash));
+            entry = entry.hasFlag(COLLISION_FLAG) ? readEntry(entry.previousAddress) : null;
+          }
         }
         change = findChange(keysOfHash.removeFirst(), endAddress);
       }
@@ -230,8 +241,8 @@ final class KeyChangeLog {
       return key.matchesEncoding(block, keyOffset, keyEnd);
     }
 
-    private Key readKey() {
-      return Key.decodeKey(block, keyOffset, keyEnd);
+    private Key readKey(long hash) {
+      return Key.decodeKey(block, keyOffset, keyEnd, hash);
     }
 
     @Nullable KeyMetadata readMetadata() {

@@ -37,6 +37,9 @@ final class KeyRows {
   private final RecordCache cache;
   private volatile int cacheOwner;
 
+  /** Set before the first load. Until then, as at most followers, no change looks in the cache. */
+  private volatile boolean cacheInUse;
+
   KeyRows(WriteBuffer buffer, RecordCache cache) {
     this.buffer = buffer;
     this.cache = cache;
@@ -91,12 +94,14 @@ final class KeyRows {
     return buffer.isUnchangedSince(snapshot.view.changes(), key);
   }
 
-  /** Returns tasks that load the uncached keys of {@code reads}. */
+  /**
+   * Returns tasks that load the uncached keys of {@code reads}. Their budget refuses large records.
+   */
   List<Runnable> createLoads(KeyReads reads) {
     List<Runnable> loads = new ArrayList<>();
     for (Key key : reads.recordKeys()) {
       if (!getShard(key).containsState(cacheOwner, key)) {
-        loads.add(() -> loadUnlessLarge(key));
+        loads.add(() -> getState(key));
       }
     }
     for (Key key : reads.metadataKeys()) {
@@ -108,7 +113,7 @@ final class KeyRows {
   }
 
   @Nullable KeyState findCachedState(Key key) {
-    KeyState state = getShard(key).getState(cacheOwner, key);
+    KeyState state = cacheInUse ? getShard(key).getState(cacheOwner, key) : null;
     return state == null || state.record() != null ? state : findLargeState(state.metadata());
   }
 
@@ -129,8 +134,9 @@ final class KeyRows {
     Map<Key, KeyWrite> cachedKeys = new LinkedHashMap<>();
     for (KeyWrite write : writes) {
       // Another thread may have evicted the entry since an earlier write of the same key.
-      if (getShard(write.key()).invalidateEntry(cacheOwner, write.key())
-          || cachedKeys.containsKey(write.key())) {
+      if (cacheInUse
+          && (getShard(write.key()).invalidateEntry(cacheOwner, write.key())
+              || cachedKeys.containsKey(write.key()))) {
         cachedKeys.put(write.key(), write);
       }
       if (write.previous() != null
@@ -156,20 +162,15 @@ final class KeyRows {
     cacheOwner = cache.createOwner();
   }
 
-  /** Many threads that each hold a large record could fill the heap. */
-  private void loadUnlessLarge(Key key) {
-    KeyMetadata metadata = getMetadata(key);
-    if (metadata != null && !isLarge(metadata.recordBytes())) {
-      getState(key);
-    }
-  }
-
   private @Nullable KeyState loadState(Key key, boolean absenceCached) {
     LoadedState loaded = loadRows(key, absenceCached, /* cacheUsed= */ true);
     return loaded == null ? null : loaded.state;
   }
 
   private @Nullable LoadedState loadRows(Key key, boolean absenceCached, boolean cacheUsed) {
+    if (!cacheInUse) {
+      cacheInUse = true;
+    }
     int owner = cacheOwner;
     BooleanSupplier unchanged = buffer.watchKey(key);
     LoadedState loaded;

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
@@ -35,6 +36,12 @@ public final class RowKeys {
   static final int EXPIRY_KEY_OFFSET = Section.SUFFIX_OFFSET + Long.BYTES;
 
   private RowKeys() {}
+
+  /** Returns the key of a row of METADATA or RECORDS. */
+  static Key decodeKey(byte[] rowKey) {
+    long hash = new ByteReader(rowKey, 1, Long.BYTES).readLong();
+    return Key.decodeKey(rowKey, KEY_OFFSET, rowKey.length, hash);
+  }
 
   static Key decodeKey(byte[] rowKey, int keyOffset) {
     return Key.decodeKey(rowKey, keyOffset, rowKey.length);

@@ -42,7 +42,7 @@ public final class StateCursor implements AutoCloseable {
       }
       recordRow = order == 0 ? recordCursor.getValue() : null;
     }
-    Key key = RowKeys.decodeKey(rowKey, RowKeys.KEY_OFFSET);
+    Key key = RowKeys.decodeKey(rowKey);
     return new Entry(key, row.assembleState(key, recordRow));
   }
 
@@ -55,6 +55,6 @@ public final class StateCursor implements AutoCloseable {
   private DamagedDataException createOrphanException() {
     return new DamagedDataException(
         "key=%s has a record but no metadata for it"
-            .formatted(RowKeys.decodeKey(recordCursor.getKey(), RowKeys.KEY_OFFSET)));
+            .formatted(RowKeys.decodeKey(recordCursor.getKey())));
   }
 }

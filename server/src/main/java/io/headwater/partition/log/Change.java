@@ -41,6 +41,7 @@ public record Change(
   private static final int INFLATED_DELTA_FLAG = 4;
   private static final int SUFFIX_FLAG = 8;
   private static final byte[] NO_PAYLOAD = {};
+  private static final Kind[] KINDS = Kind.values();
 
   /** What happens to the key. The ordinal is part of the log and queue formats. */
   public enum Kind {
@@ -105,7 +106,7 @@ public record Change(
   }
 
   private static Change readFrom(ByteReader reader, long epoch) {
-    Kind kind = reader.readEnum(Kind.values());
+    Kind kind = reader.readEnum(KINDS);
     Key key = new Key(reader.readSizedBytes());
     Version version = Version.readRelative(reader, epoch);
     int flags = reader.readByte();
