@@ -202,7 +202,9 @@ final class CommitHistory {
     boolean startsServing = state.isServing() && !previous.isServing();
     // The reset of a learner that is a copy already only admits it.
     if ((partitionLog.site.resetRequested && state.hasStartedResetSince(previous))
-        || (partitionLog.resetRequested && startsServing && previous.isLearner())) {
+        || (partitionLog.resetRequested
+            && startsServing
+            && (previous.isLearner() || !partitionLog.hasData))) {
       log.countEvent("resets started");
       partitionLog.resetInProgress = true;
       partitions.get(partitionLog.partition).keys.stream()

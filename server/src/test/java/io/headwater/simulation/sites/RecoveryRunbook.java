@@ -149,7 +149,10 @@ final class RecoveryRunbook {
           var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
         }
         case SINK_RESET -> {
-          requireCause(mayLackVoters() || hasMembershipChange(), "sink reset", cause);
+          // A takeover withdraws a reset. If the sink is emptied then, no site knows what it
+          // served.
+          boolean repeated = sink.resetRequested && sink.dataLossNanos >= 0;
+          requireCause(repeated || mayLackVoters() || hasMembershipChange(), "sink reset", cause);
           var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ false));
         }
         case SINK_RESET_FORCE -> {

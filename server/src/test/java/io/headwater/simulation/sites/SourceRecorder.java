@@ -141,6 +141,10 @@ final class SourceRecorder {
     if (!endsAsSourceOf(version.epoch()) && key.writes.stream().anyMatch(isSameWrite)) {
       return;
     }
+    // The tombstone of such a repair can have the version of another key's purged delete.
+    if (!endsAsSourceOf(version.epoch()) && record == null && isRolledBackDelete(version)) {
+      return;
+    }
     if (known != null) {
       reuseSequence(known.getValue());
     } else if (after.getIndex() <= log.appliedIndex) {
@@ -159,6 +163,11 @@ final class SourceRecorder {
     history.durability.checkWriteWasSubmitted(write);
     history.transactions.recordWrite(currentEpoch, write);
     key.writes.add(write);
+  }
+
+  private boolean isRolledBackDelete(Version version) {
+    SourceWrite write = currentEpoch.writesBySequence.get(version.sequence());
+    return write != null && write.record == null && write.precedesRollback();
   }
 
   /** The batch has reached {@code sequence} without a further write. */
