@@ -110,6 +110,7 @@ class RestoreBesideGapTest {
     assertThat(sites.readKeys("b", "old")).as("the sink is loading").isEmpty();
 
     sites.restoreSource("a", backup);
+    admitEmptiedSink("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(listPublishedKeys("b")).isEqualTo(receivedKeys);
@@ -146,9 +147,7 @@ class RestoreBesideGapTest {
     }
     sites.deployment.startNode("a-1");
     sites.promoteRestoredSite("b");
-    if (condition.equals("ignored")) {
-      admitIgnoredLearner("b", "a");
-    }
+    admitEmptiedSink("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(condition.equals("ignored") ? sites.listLostKeys("a") : listPublishedKeys("b"))
@@ -181,7 +180,7 @@ class RestoreBesideGapTest {
 
     sites.restoreSource("a", backup, "b");
     sites.deployment.startNode("b-1");
-    admitIgnoredLearner("a", "b");
+    admitEmptiedSink("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(listPublishedKeys("b")).isEqualTo(KEYS);
@@ -204,7 +203,7 @@ class RestoreBesideGapTest {
 
     sites.loadBackup("b", seed, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
-    admitIgnoredLearner("a", "b");
+    admitEmptiedSink("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(sites.readKeys("a", "key")).containsExactly("restored");
@@ -229,6 +228,7 @@ class RestoreBesideGapTest {
     crashSourceWhen("b", () -> hasStream("a", "b"));
 
     sites.restoreSource("b", backup);
+    admitEmptiedSink("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("b", "key")).containsExactly("kept");
@@ -257,6 +257,7 @@ class RestoreBesideGapTest {
     crashSourceWhen("b", () -> hasStream("a", "b"));
 
     sites.restoreSource("b", backup);
+    admitEmptiedSink("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("a", "{t}updated", "{t}kept", "{t}unchanged"))
@@ -593,7 +594,7 @@ class RestoreBesideGapTest {
   }
 
   /** The restored source cannot know what {@code sink} has served on its former disks. */
-  private void admitIgnoredLearner(String source, String sink) {
+  private void admitEmptiedSink(String source, String sink) {
     sites.runForSeconds(60);
     var operations = sites.deployment.getOperations(TakeoverScript.getNode(source));
     assertThat(

@@ -290,8 +290,15 @@ public record PromiseRules(String localSite) {
     return document.epochs().rootEpoch() == Epochs.NONE && !document.voterState().voter();
   }
 
+  /** A learner may follow a site that is no member, and then takes its members and its raises. */
   private boolean acceptsSite(SiteMetadata document, SiteReport report, String site) {
-    return site.equals(localSite) || document.membership().acceptsSite(site, report.membership());
+    boolean followed =
+        !document.voterState().voter()
+            && document.epoch() != Epochs.NONE
+            && site.equals(document.sourceSite());
+    return site.equals(localSite)
+        || followed
+        || document.membership().acceptsSite(site, report.membership());
   }
 
   private static SiteMetadata mergeRecords(SiteMetadata document, SiteReport report) {

@@ -132,30 +132,37 @@ public final class PromotionQuorum {
   }
 
   /**
-   * Returns {@code forkMembership} with an incarnation for each member that it takes for new, but
-   * that may have served reads. If the epoch is {@code forced}, only a missing site may know of a
-   * member's admission. If no site has kept any membership, those that answer count as new.
+   * Returns {@code forkMembership} with what this fork changes about the sites:
    *
-   * <p>A majority that has accepted the candidate also undoes a removal that it has heard of since.
+   * <ul>
+   *   <li>A majority that has accepted the candidate undoes a removal that it has heard of since.
+   *   <li>A site outside the members was not asked what it has served, so it is not reconciled.
+   *   <li>If the epoch is {@code forced}, a site that looks new may have served reads, of which
+   *       only a missing or emptied site knew. The exception is a restore in which all sites answer
+   *       and are empty: that equals a new deployment.
+   * </ul>
    */
   SiteMembership recordVoters(SiteMembership forkMembership, boolean forced) {
     SiteMembership result =
         membership.isMember(candidate) && hasMajority()
             ? forkMembership.changeState(candidate, SiteMember.State.MEMBER)
             : forkMembership;
-    boolean hasMembership =
-        listReports().stream()
-            .anyMatch(report -> report.membership().revision().epoch() != Epochs.NONE);
+    boolean allEmpty =
+        listUnansweredSites().isEmpty()
+            && listReports().stream()
+                .allMatch(report -> report.membership().revision().epoch() == Epochs.NONE);
     for (SiteMember site : result.sites()) {
-      if (site.incarnation() != SiteMember.NO_INCARNATION || site.name().equals(candidate)) {
-        continue;
+      SiteMember updated =
+          site.state() == SiteMember.State.MEMBER ? site : site.withReconciledEpoch(Epochs.NONE);
+      if (site.incarnation() == SiteMember.NO_INCARNATION && !site.name().equals(candidate)) {
+        SiteAnswer answer = answers.get(site.name());
+        if (answer != null && answer.report().isVoter()) {
+          updated = updated.withIncarnation(answer.report().incarnation());
+        } else if (forced && (answer == null || !allEmpty)) {
+          updated = updated.withIncarnation(SiteMember.UNKNOWN_INCARNATION);
+        }
       }
-      SiteAnswer answer = answers.get(site.name());
-      if (answer != null && answer.report().isVoter()) {
-        result = result.putSite(site.withIncarnation(answer.report().incarnation()));
-      } else if (forced && (answer == null || hasMembership)) {
-        result = result.putSite(site.withIncarnation(SiteMember.UNKNOWN_INCARNATION));
-      }
+      result = result.putSite(updated);
     }
     return result;
   }

@@ -291,6 +291,64 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void emptiedSinkNeedsAResetIfTheSitesWithTheMembersDoNotAnswer() {
+    Backups.Backup backup = sites.createBackup(sites.siteA);
+    sites.replicateWrite(sites.siteA, key, sites.siteC);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteA);
+    sites.wipeSite(sites.siteC);
+    sites.startRestore(sites.siteA, backup, /* asSource= */ false);
+    sites.waitUntil(sites.deployment.operator::isIdle);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.runForSeconds(5);
+
+    sites.forcePromotion(sites.siteA, 0);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.runForSeconds(20);
+
+    assertThat(sites.getStatus(sites.siteC).waiting().requiredCommand())
+        .isIn(Command.SINK_RESET, Command.SINK_RESET_FORCE);
+  }
+
+  @Test
+  void emptiedSiteNeedsAResetIfAPromotionHasPassedItWhileItWasJoining() {
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.replicateWrite(sites.siteA, key, sites.siteC);
+    sites.runForSeconds(3);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.isolateSite(sites.siteC);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(1);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteC);
+
+    // Either of two members can be promoted without force.
+    sites.promoteSite(sites.siteB, 0);
+    sites.deliverAllMessages();
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+
+    assertThat(sites.getStatus(sites.siteC).waiting().requiredCommand())
+        .isEqualTo(Command.SINK_RESET);
+  }
+
+  @Test
+  void learnerPromisesTheRaiseOfItsSourceThatWasRemoved() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(1);
+    sites.isolateSite(sites.siteC);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.wipeSite(sites.siteB);
+    sites.runForSeconds(10);
+    sites.isolateAllSites();
+    sites.wipeSite(sites.siteA);
+    sites.forcePromotion(sites.siteC, 0);
+
+    sites.checkConvergence();
+  }
+
+  @Test
   void resetContinuesAfterItsSourceIsPromotedAgain() {
     Operator operator = sites.deployment.operator;
     sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
