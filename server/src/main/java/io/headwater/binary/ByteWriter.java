@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -202,6 +203,11 @@ public final class ByteWriter {
       offset = reference.offset;
     }
     return result.put(buffer, offset, length - offset).array();
+  }
+
+  /** Appends the {@code count} bytes that the caller has put into {@link #getBuffer}. */
+  public void advanceLength(int count) {
+    length += Objects.checkIndex(count, buffer.length - length + 1);
   }
 
   /** Makes room for {@code count} more bytes. */

@@ -38,16 +38,15 @@ final class HashCommands {
   private static void getAll(Call call, boolean withFields, boolean withValues) {
     PackedCollection hash = getHash(call);
     if (withFields && withValues) {
-      call.reply.expectBytes(hash.estimateMapBytes());
       call.reply.writeMapHeader(hash.getCount());
-    } else {
-      call.reply.writeArrayHeader(hash.getCount());
+      hash.writeEntries(0, hash.getCount(), call.reply);
+      return;
     }
+    call.reply.writeArrayHeader(hash.getCount());
     for (int index = 0; index < hash.getCount(); index++) {
       if (withFields) {
         hash.writeMember(index, call.reply);
-      }
-      if (withValues) {
+      } else {
         hash.writeValue(index, call.reply);
       }
     }

@@ -41,7 +41,8 @@ final class ListCommands {
     long last = call.parseLong(3);
     PackedCollection list = getList(call);
     IndexRange range = IndexRange.resolveIndexes(first, last, list.getCount());
-    CollectionCommands.writeRange(call.reply, list, range, false, false);
+    call.reply.writeArrayHeader(range.getLength());
+    list.writeEntries(range.start(), range.start() + range.getLength(), call.reply);
   }
 
   private static void getElement(Call call) {

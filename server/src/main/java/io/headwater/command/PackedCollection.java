@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * equal bytes, and a change to one entry leaves the bytes of the others intact for a delta.
  */
 final class PackedCollection {
-  private static final int MAP_ENTRY_FRAMING_BYTES = 12;
-
   final ValueType type;
   final long expiryMillis;
 
@@ -77,9 +75,22 @@ final class PackedCollection {
     return Double.longBitsToDouble(createReader(getOffset(index + 1) - Long.BYTES).readLong());
   }
 
-  /** Returns about the size of a reply with all members and values. */
-  int estimateMapBytes() {
-    return record.length + MAP_ENTRY_FRAMING_BYTES * getCount();
+  /**
+   * Writes the members from {@code start} to {@code end}, exclusive, with a hash's values. Not for
+   * a sorted set.
+   */
+  void writeEntries(int start, int end, ReplyWriter reply) {
+    if (start >= end
+        || reply.tryWriteSizedStrings(
+            record, getOffset(start), getOffset(end), (end - start) * type.entryWidth)) {
+      return;
+    }
+    for (int index = start; index < end; index++) {
+      writeMember(index, reply);
+      if (type.entryWidth == 2) {
+        writeValue(index, reply);
+      }
+    }
   }
 
   void writeMember(int index, ReplyWriter reply) {

@@ -21,7 +21,13 @@ public final class ReplyWriter {
   public static final int MAX_REPLY_BYTES = ClientLimits.MAX_REPLY_BYTES;
 
   private static final int INITIAL_BYTES = 24;
-  private static final int MAX_EXPECTED_BYTES = 32 << 10;
+
+  /** {@link #tryWriteSizedStrings} reserves an upper bound, which must not waste much memory. */
+  private static final int MAX_SIZED_STRING_BYTES = 32 << 10;
+
+  /** The framing of a bulk string below that size exceeds its varint length by at most this. */
+  private static final int MAX_ADDED_FRAMING_BYTES = 8;
+
   private static final int MIN_REFERENCED_BYTES = 256;
   private static final int MIN_LINE_BYTES = 3;
   private static final int MAX_HEADER_BYTES = 24;
@@ -162,9 +168,26 @@ public final class ReplyWriter {
     copyBytes(encoded, reader.getOffset(), reader.getRemaining());
   }
 
-  /** Makes room for about {@code byteCount} more bytes, which saves the steps of growing. */
-  void expectBytes(int byteCount) {
-    buffer.reserveCapacity(Math.min(byteCount, MAX_EXPECTED_BYTES));
+  /**
+   * Writes as bulk strings the {@code count} strings, each after its varint length, that {@code
+   * source} has from {@code offset} to {@code end}. Returns false, and writes nothing, if they are
+   * large.
+   */
+  boolean tryWriteSizedStrings(byte[] source, int offset, int end, int count) {
+    long maxBytes = end - offset + (long) MAX_ADDED_FRAMING_BYTES * count;
+    if (maxBytes > Math.min(MAX_SIZED_STRING_BYTES, MAX_REPLY_BYTES - getLength())) {
+      return false;
+    }
+    prepareWrite((int) maxBytes);
+    buffer.reserveCapacity((int) maxBytes);
+    byte[] output = buffer.getBuffer();
+    int outputOffset = buffer.getLength();
+    for (var reader = new ByteReader(source, offset, end - offset); reader.getRemaining() > 0; ) {
+      int length = reader.readVarintAsInt();
+      outputOffset = encodeBulk(source, reader.skipBytes(length), length, output, outputOffset);
+    }
+    buffer.advanceLength(outputOffset - buffer.getLength());
+    return true;
   }
 
   public void writeOk() {
@@ -237,6 +260,14 @@ public final class ReplyWriter {
   }
 
   public void writeBulk(byte[] source, int offset, int length) {
+    if (length < MIN_REFERENCED_BYTES && getLength() < MAX_REPLY_BYTES / 2) {
+      int maxBytes = length + MAX_ADDED_FRAMING_BYTES;
+      prepareWrite(maxBytes);
+      buffer.reserveCapacity(maxBytes);
+      int start = buffer.getLength();
+      buffer.advanceLength(encodeBulk(source, offset, length, buffer.getBuffer(), start) - start);
+      return;
+    }
     requireCapacity(length);
     writeHeader('$', length);
     // A reference to a small part of an array would retain more memory than getLength() reports.
@@ -307,6 +338,26 @@ public final class ReplyWriter {
     if (length > MAX_REPLY_BYTES - getLength()) {
       throw CommandException.createSizeError("reply", (long) getLength() + length, MAX_REPLY_BYTES);
     }
+  }
+
+  /** Puts a bulk string at {@code outputOffset}, and returns the offset after it. */
+  private static int encodeBulk(
+      byte[] source, int offset, int length, byte[] output, int outputOffset) {
+    int lastDigit = outputOffset + 1;
+    for (int rest = length; rest >= 10; rest /= 10) {
+      lastDigit++;
+    }
+    output[outputOffset] = '$';
+    for (int index = lastDigit, rest = length; index > outputOffset; index--, rest /= 10) {
+      output[index] = (byte) ('0' + rest % 10);
+    }
+    output[lastDigit + 1] = '\r';
+    output[lastDigit + 2] = '\n';
+    int end = lastDigit + 3 + length;
+    System.arraycopy(source, offset, output, lastDigit + 3, length);
+    output[end] = '\r';
+    output[end + 1] = '\n';
+    return end + 2;
   }
 
   private void copyBytes(byte[] source, int offset, int length) {

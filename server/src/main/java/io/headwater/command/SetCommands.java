@@ -46,9 +46,7 @@ final class SetCommands {
 
   private static void writeMembers(Call call, PackedCollection set) {
     call.reply.writeSetHeader(set.getCount());
-    for (int index = 0; index < set.getCount(); index++) {
-      set.writeMember(index, call.reply);
-    }
+    set.writeEntries(0, set.getCount(), call.reply);
   }
 
   private static void checkMembers(Call call) {

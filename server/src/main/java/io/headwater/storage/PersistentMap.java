@@ -9,22 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable sorted map of byte strings. It is a treap whose versions share nodes. */
 public final class PersistentMap {
-  public static final PersistentMap EMPTY = new PersistentMap(null, 0);
+  public static final PersistentMap EMPTY = new PersistentMap(null, 0, 0);
 
-  /** The heap that a node, its row and the headers of their arrays take. */
-  private static final int ROW_OVERHEAD_BYTES = 112;
+  /** The heap that a node and the headers of its arrays take. */
+  private static final int ROW_OVERHEAD_BYTES = 96;
 
-  /** {@code byteCount} is the heap size of the subtree. */
+  /** A search reads only the nodes on its path and their keys, each of which is a cache miss. */
   private record Node(
-      Row row, int priority, @Nullable Node left, @Nullable Node right, long byteCount) {
+      byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right) {
     Node replaceChildren(@Nullable Node nextLeft, @Nullable Node nextRight) {
-      long rowBytes = byteCount - countBytes(left) - countBytes(right);
-      long nextByteCount = rowBytes + countBytes(nextLeft) + countBytes(nextRight);
-      return new Node(row, priority, nextLeft, nextRight, nextByteCount);
+      return new Node(key, value, priority, nextLeft, nextRight);
     }
 
-    boolean isBelow(byte[] key) {
-      return Arrays.compareUnsigned(row.key(), key) < 0;
+    boolean isBelow(byte[] otherKey) {
+      return Arrays.compareUnsigned(key, otherKey) < 0;
+    }
+
+    long getRowBytes() {
+      return (long) ROW_OVERHEAD_BYTES + key.length + value.length;
     }
   }
 
@@ -33,31 +35,44 @@ public final class PersistentMap {
   /** Seeds the next priority, which therefore does not depend on a user's key. */
   private final int putCount;
 
-  private PersistentMap(@Nullable Node root, int putCount) {
+  private final long heapBytes;
+
+  private PersistentMap(@Nullable Node root, int putCount, long heapBytes) {
     this.putCount = putCount;
     this.root = root;
+    this.heapBytes = heapBytes;
   }
 
   public byte @Nullable [] getValue(byte[] key) {
-    Row row = findFirstRow(key);
-    return row != null && Arrays.equals(row.key(), key) ? row.value() : null;
+    Node node = findNode(key);
+    return node == null ? null : node.value;
   }
 
   public PersistentMap putRow(byte[] key, byte[] value) {
-    int priority = HashCommon.murmurHash3(putCount);
-    long rowBytes = (long) ROW_OVERHEAD_BYTES + key.length + value.length;
+    Node replaced = findNode(key);
+    var leaf = new Node(key, value, HashCommon.murmurHash3(putCount), null, null);
     return new PersistentMap(
-        insertNode(root, new Node(new Row(key, value), priority, null, null, rowBytes)),
-        putCount + 1);
+        insertNode(replaced == null ? root : removeNode(root, key), leaf),
+        putCount + 1,
+        heapBytes + leaf.getRowBytes() - (replaced == null ? 0 : replaced.getRowBytes()));
   }
 
   public PersistentMap deleteRow(byte[] key) {
-    return deleteRange(key, RowKeys.getSuccessor(key));
+    Node node = findNode(key);
+    return node == null
+        ? this
+        : new PersistentMap(removeNode(root, key), putCount, heapBytes - node.getRowBytes());
   }
 
+  /** Takes time by the number of deleted rows. */
   public PersistentMap deleteRange(byte[] startKey, byte[] endKey) {
-    return new PersistentMap(
-        joinNodes(keepBelow(root, startKey), keepFrom(root, endKey)), putCount);
+    long deletedBytes = countBytes(root, startKey, endKey);
+    return deletedBytes == 0
+        ? this
+        : new PersistentMap(
+            joinNodes(keepBelow(root, startKey), keepFrom(root, endKey)),
+            putCount,
+            heapBytes - deletedBytes);
   }
 
   /** See {@link EngineView#openCursor}. */
@@ -78,23 +93,23 @@ public final class PersistentMap {
         }
         Node node = ancestors.poll();
         subtree = node == null ? null : node.right;
-        return node != null && node.isBelow(endKey) ? node.row : null;
+        return node != null && node.isBelow(endKey) ? new Row(node.key, node.value) : null;
       }
     };
   }
 
   /** Returns the first row at or above {@code startKey}. */
   @Nullable Row findFirstRow(byte[] startKey) {
-    Row firstRow = null;
+    Node first = null;
     for (Node node = root; node != null; ) {
       if (node.isBelow(startKey)) {
         node = node.right;
       } else {
-        firstRow = node.row;
+        first = node;
         node = node.left;
       }
     }
-    return firstRow;
+    return first == null ? null : new Row(first.key, first.value);
   }
 
   /** Visits all rows in key order. */
@@ -103,37 +118,63 @@ public final class PersistentMap {
   }
 
   long getHeapBytes() {
-    return countBytes(root);
+    return heapBytes;
   }
 
-  private static long countBytes(@Nullable Node node) {
-    return node == null ? 0 : node.byteCount;
+  private @Nullable Node findNode(byte[] key) {
+    for (Node node = root; node != null; ) {
+      int order = Arrays.compareUnsigned(key, node.key);
+      if (order == 0) {
+        return node;
+      }
+      node = order < 0 ? node.left : node.right;
+    }
+    return null;
+  }
+
+  private static long countBytes(@Nullable Node node, byte[] startKey, byte[] endKey) {
+    if (node == null) {
+      return 0;
+    }
+    boolean belowRange = node.isBelow(startKey);
+    boolean aboveRange = !node.isBelow(endKey);
+    return (belowRange ? 0 : countBytes(node.left, startKey, endKey))
+        + (belowRange || aboveRange ? 0 : node.getRowBytes())
+        + (aboveRange ? 0 : countBytes(node.right, startKey, endKey));
   }
 
   private static void visitSubtree(@Nullable Node node, Consumer<Row> visitor) {
     if (node != null) {
       visitSubtree(node.left, visitor);
-      visitor.accept(node.row);
+      visitor.accept(new Row(node.key, node.value));
       visitSubtree(node.right, visitor);
     }
   }
 
+  /** The subtree of {@code node} must lack the key of {@code leaf}. */
   private static Node insertNode(@Nullable Node node, Node leaf) {
     if (node == null) {
       return leaf;
     }
-    byte[] key = leaf.row.key();
     if (leaf.priority > node.priority) {
-      return leaf.replaceChildren(keepBelow(node, key), keepFrom(node, RowKeys.getSuccessor(key)));
+      return leaf.replaceChildren(keepBelow(node, leaf.key), keepFrom(node, leaf.key));
     }
-    int order = Arrays.compareUnsigned(key, node.row.key());
+    return node.isBelow(leaf.key)
+        ? node.replaceChildren(node.left, insertNode(node.right, leaf))
+        : node.replaceChildren(insertNode(node.left, leaf), node.right);
+  }
+
+  private static @Nullable Node removeNode(@Nullable Node node, byte[] key) {
+    if (node == null) {
+      return null;
+    }
+    int order = Arrays.compareUnsigned(key, node.key);
     if (order == 0) {
-      return new Node(leaf.row, node.priority, null, null, leaf.byteCount)
-          .replaceChildren(node.left, node.right);
+      return joinNodes(node.left, node.right);
     }
     return order < 0
-        ? node.replaceChildren(insertNode(node.left, leaf), node.right)
-        : node.replaceChildren(node.left, insertNode(node.right, leaf));
+        ? node.replaceChildren(removeNode(node.left, key), node.right)
+        : node.replaceChildren(node.left, removeNode(node.right, key));
   }
 
   private static @Nullable Node keepBelow(@Nullable Node node, byte[] key) {

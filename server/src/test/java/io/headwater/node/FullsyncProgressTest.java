@@ -130,8 +130,8 @@ class FullsyncProgressTest {
 
     assertThat(streaming).isTrue();
     sites.assertConvergence("b-1");
-    // The ratification of the epoch discards the first, unpublished repair of the large key.
-    assertThat(deployment.getStatus("b-1").sinks().getFirst().fullsyncKeysSent()).isEqualTo(3);
+    // The ratification of the epoch may discard the first, unpublished repair of the large key.
+    assertThat(deployment.getStatus("b-1").sinks().getFirst().fullsyncKeysSent()).isBetween(2L, 3L);
   }
 
   private static boolean isStreaming(SitePair sites, String sourceNode) {

@@ -171,16 +171,17 @@ public final class ReadPipeline {
    * they are cached (journal/read-path.md).
    */
   public void submitToLeader(PartitionLeader leader, List<? extends Operation> operations) {
+    if (!replica.isServing() || restartGate.isClosed()) {
+      submitOperations(operations);
+      return;
+    }
     List<Operation> awaitingApply = new ArrayList<>(0);
     List<Operation> deferred = new ArrayList<>(0);
     List<Operation> uncached = new ArrayList<>(0);
     UnconfirmedReads unconfirmed = new UnconfirmedReads();
     for (Operation operation : operations) {
       List<Key> keys = operation.getKeys();
-      if (keys.isEmpty()
-          || operation.containsScript()
-          || !replica.isServing()
-          || restartGate.isClosed()) {
+      if (keys.isEmpty() || operation.containsScript()) {
         awaitingApply.add(operation);
       } else if (hasUnappliedChange(leader, keys)) {
         deferred.add(operation);

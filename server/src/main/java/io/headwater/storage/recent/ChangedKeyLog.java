@@ -13,14 +13,21 @@ import org.jspecify.annotations.Nullable;
  * at a time appends; any thread may read, and sees at least the changes of its snapshot.
  */
 public final class ChangedKeyLog {
-  private static final int INITIAL_GROUP_BYTES = 64;
+  private static final int MAX_PENDING_BYTES = 8 << 10;
 
   private final boolean restartsIndex;
   private final @Nullable ByteWriter[] groups = new ByteWriter[Key.SLOT_GROUP_COUNT];
+
+  /**
+   * The latest entries, each after its slot group. Moving them to {@link #groups} together saves
+   * three cache misses per change.
+   */
+  private final ByteWriter pending = new ByteWriter(0);
+
   private @Nullable Version startPosition;
   private @Nullable EntryContext lastEntry;
   private long commonEpoch;
-  private long heapBytes;
+  private long groupBytes;
 
   /** If {@code restartsIndex}, the logs before this one no longer belong to the index. */
   public ChangedKeyLog(boolean restartsIndex) {
@@ -46,21 +53,15 @@ public final class ChangedKeyLog {
         next != null && next.version().isAfter(entry.startPosition())
             ? next.version()
             : entry.endPosition();
-    commonEpoch = heapBytes == 0 ? stamp.epoch() : commonEpoch;
-    ByteWriter group = groups[key.getSlotGroup()];
-    if (group == null) {
-      group = new ByteWriter(INITIAL_GROUP_BYTES);
-      groups[key.getSlotGroup()] = group;
-    } else {
-      heapBytes -= group.getBuffer().length;
+    commonEpoch = groupBytes == 0 && pending.getLength() == 0 ? stamp.epoch() : commonEpoch;
+    Chunk.writeEntry(key, stamp, commonEpoch, pending.writeByte(key.getSlotGroup()));
+    if (pending.getLength() >= MAX_PENDING_BYTES) {
+      distributePendingEntries();
     }
-    Chunk.writeEntry(key, stamp, commonEpoch, group);
-    heapBytes += group.getBuffer().length;
   }
 
-  /** Only for the appending thread. */
-  public long getHeapBytes() {
-    return heapBytes;
+  public synchronized long getHeapBytes() {
+    return groupBytes + pending.getBuffer().length;
   }
 
   boolean restartsIndex() {
@@ -81,6 +82,7 @@ public final class ChangedKeyLog {
     ByteReader reader;
     long epoch;
     synchronized (this) {
+      distributePendingEntries();
       ByteWriter group = groups[slotGroup];
       if (group == null) {
         return;
@@ -89,5 +91,24 @@ public final class ChangedKeyLog {
       epoch = commonEpoch;
     }
     Chunk.scanEntries(reader, epoch, start, visitor);
+  }
+
+  private void distributePendingEntries() {
+    var reader = new ByteReader(pending.getBuffer(), 0, pending.getLength());
+    while (reader.getRemaining() > 0) {
+      int slotGroup = reader.readByte();
+      int start = reader.getOffset();
+      var _ = Version.readRelative(reader, commonEpoch);
+      reader.skipBytes(reader.readVarintAsInt());
+      ByteWriter group = groups[slotGroup];
+      if (group == null) {
+        group = new ByteWriter(0);
+        groups[slotGroup] = group;
+      }
+      groupBytes -= group.getBuffer().length;
+      group.writeBytes(pending.getBuffer(), start, reader.getOffset() - start);
+      groupBytes += group.getBuffer().length;
+    }
+    pending.clear();
   }
 }
