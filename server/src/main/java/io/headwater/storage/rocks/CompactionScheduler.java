@@ -21,6 +21,12 @@ final class CompactionScheduler {
     @Nullable Runnable claimNextJob();
   }
 
+  /** The priority of a job that has just become due. A backlog adds threads from here on. */
+  private static final double ROUTINE_PRIORITY = 0.5;
+
+  /** All threads work before {@link WriteThrottle} starts, which is at 1. */
+  private static final double URGENT_PRIORITY = 0.8;
+
   private final int maxJobCount;
   private final Executor executor;
   private final Set<JobSource> sources = ConcurrentHashMap.newKeySet();
@@ -54,7 +60,7 @@ final class CompactionScheduler {
   synchronized void startJobs() {
     while (!stopped && runningJobCount < maxJobCount) {
       JobSource source = findMostUrgentSource();
-      if (source == null) {
+      if (source == null || runningJobCount >= computeJobLimit(source.getNextPriority())) {
         return;
       }
       Runnable job = source.claimNextJob();
@@ -63,6 +69,16 @@ final class CompactionScheduler {
         executor.execute(() -> runJob(job));
       }
     }
+  }
+
+  /**
+   * One move of level 0 makes dozens of jobs due, which need not take the requests' CPUs at once.
+   */
+  private int computeJobLimit(double priority) {
+    int routineJobCount = Math.max(1, maxJobCount / 4);
+    double urgency =
+        Math.clamp((priority - ROUTINE_PRIORITY) / (URGENT_PRIORITY - ROUTINE_PRIORITY), 0, 1);
+    return routineJobCount + (int) Math.ceil(urgency * (maxJobCount - routineJobCount));
   }
 
   private @Nullable JobSource findMostUrgentSource() {

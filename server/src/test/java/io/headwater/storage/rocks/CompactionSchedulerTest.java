@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionSchedulerTest {
   private final Deque<Runnable> startedJobs = new ArrayDeque<>();
   private final List<Double> finishedPriorities = new ArrayList<>();
-  private final CompactionScheduler scheduler = new CompactionScheduler(2, startedJobs::add);
+  private CompactionScheduler scheduler = new CompactionScheduler(2, startedJobs::add);
 
   @Test
   void runsTheJobsOfAllSourcesByPriorityWithinItsLimit() {
@@ -27,6 +30,17 @@ class CompactionSchedulerTest {
     }
 
     assertThat(finishedPriorities).containsExactly(3.0, 2.0, 1.5, 0.3, 0.2, 0.1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 2", "0.5, 2", "0.6, 4", "0.8, 8", "10, 8"})
+  void addsThreadsAsTheBacklogGrows(double priority, int expectedJobCount) {
+    scheduler = new CompactionScheduler(8, startedJobs::add);
+    addSource(Collections.nCopies(20, priority).toArray(Double[]::new));
+
+    scheduler.startJobs();
+
+    assertThat(startedJobs).hasSize(expectedJobCount);
   }
 
   @Test
