@@ -101,6 +101,7 @@ public final class NodeCore implements KeyValueService {
             resources.backgroundExecutor(),
             mesh,
             resources.random());
+    raftHost.setChangeCounter(resources.store()::getChangeCount);
     raftHost.setMaxRetainedBytes(config.storage().logRetentionMaxBytes());
     raftHost.setSnapshotRate(config.cluster().rebalancing().snapshotMaxBytesPerSecond());
     controlPlane =

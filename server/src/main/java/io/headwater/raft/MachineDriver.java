@@ -163,6 +163,8 @@ final class MachineDriver {
     long commitIndex = replica.getCommitIndex();
     if (replica.containsPosition(initialPosition)) {
       markValidAt(initialPosition.index());
+      // This normally writes nothing. Without it, all groups would block the oldest segment.
+      log.requestFlush();
     } else if (commitIndex >= initialPosition.index()
         || log.getTermAt(commitIndex) > initialPosition.term()) {
       replica.invalidateState("the log does not contain its state machine's " + initialPosition);

@@ -6,6 +6,7 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
 import io.headwater.wal.Disk;
+import io.headwater.wal.FlushRotation;
 import io.headwater.wal.LogEnvironment;
 import io.headwater.wal.WriteAheadLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class RaftHost implements Consensus {
 
   private final HostContext context;
   private final Disk disk;
+  private final FlushRotation flushRotation;
   private final Clock clock;
   private final FailureDetector failureDetector;
   private final Set<Integer> startedGroupIds = ConcurrentHashMap.newKeySet();
@@ -35,6 +38,7 @@ public final class RaftHost implements Consensus {
       new Int2ObjectLinkedOpenHashMap<>();
   private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
   private volatile long maxRetainedBytes = Long.MAX_VALUE;
+  private volatile LongSupplier changeCounter = () -> 0;
   private long tickCount;
   private long lastTickNanos;
   private boolean closed;
@@ -53,6 +57,7 @@ public final class RaftHost implements Consensus {
       PeerNetwork network,
       RandomGenerator random) {
     context = new HostContext(config, environment, snapshotExecutor, network, random);
+    flushRotation = new FlushRotation(context.log, config.log(), context.localNodeId);
     disk = environment.disk();
     context.freeBytes = disk.getFreeBytes();
     clock = environment.clock();
@@ -154,6 +159,11 @@ public final class RaftHost implements Consensus {
    */
   public void setMaxRetainedBytes(long maxBytes) {
     maxRetainedBytes = maxBytes;
+  }
+
+  /** Sets the source of the argument of {@link FlushRotation#flushDueGroups}. It must not block. */
+  public void setChangeCounter(LongSupplier counter) {
+    changeCounter = counter;
   }
 
   /** Limits the rate at which this node sends snapshots. */
@@ -275,6 +285,7 @@ public final class RaftHost implements Consensus {
     // Entries for other nodes must never be the reason for which this node refuses writes.
     context.log.trimArchive(
         context.freeBytes / 2 < context.config.minFreeBytes() ? 0 : maxRetainedBytes);
+    flushRotation.flushDueGroups(changeCounter.getAsLong());
     context.log.compactLog();
     context.scheduleOutput();
     if (tickCount % Ticks.FREE_SPACE_INTERVAL == 0) {

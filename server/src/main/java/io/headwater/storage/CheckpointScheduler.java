@@ -1,30 +1,18 @@
 package io.headwater.storage;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
-/**
- * Bounds what all write buffers of a node cost together: heap, and the replay after a crash. A
- * replay takes time by the number of unflushed key changes, which no limit in bytes bounds
- * (journal/node-failure.md). Thread-safe.
- */
+/** Bounds the heap of all write buffers of a node, and counts their key changes. Thread-safe. */
 public final class CheckpointScheduler {
-  /**
-   * Each partition is flushed once per this many key changes of the node. They take turns, so a
-   * crash leaves about half as many to replay.
-   */
-  public static final long CHANGES_PER_FLUSH = 1_200_000;
-
   public static final int MAX_RUNNING_CHECKPOINTS = 4;
 
   private static final long MAX_CHECKPOINT_BYTES = 32L << 20;
 
   private final long bufferBytes;
-  private final AtomicLong changeCount = new AtomicLong();
-  private final AtomicLong flushCount = new AtomicLong();
-  private final List<Checkpointer> partitions = new CopyOnWriteArrayList<>();
+  private final LongAdder changeCount = new LongAdder();
+  private final AtomicInteger partitionCount = new AtomicInteger();
   private final Semaphore permits = new Semaphore(MAX_RUNNING_CHECKPOINTS);
 
   /** {@code bufferBytes} is the sum of the sizes at which the write buffers start a checkpoint. */
@@ -32,13 +20,13 @@ public final class CheckpointScheduler {
     this.bufferBytes = bufferBytes;
   }
 
-  void addPartition(Checkpointer partition) {
-    partitions.add(partition);
+  void addPartition() {
+    partitionCount.incrementAndGet();
   }
 
   /** Returns the size at which one partition's write buffer starts a checkpoint. */
   long getPartitionBufferBytes() {
-    return bufferBytes / partitions.size();
+    return bufferBytes / partitionCount.get();
   }
 
   /**
@@ -56,15 +44,11 @@ public final class CheckpointScheduler {
 
   /** Records that a batch has made {@code count} key changes. */
   void addChanges(int count) {
-    long changesPerTurn = CHANGES_PER_FLUSH / partitions.size();
-    long endCount = changeCount.addAndGet(count);
-    for (long turn = (endCount - count) / changesPerTurn;
-        turn < endCount / changesPerTurn;
-        turn++) {
-      partitions
-          .get(Math.floorMod(flushCount.getAndIncrement(), partitions.size()))
-          .flush(() -> {});
-    }
+    changeCount.add(count);
+  }
+
+  long getChangeCount() {
+    return changeCount.sum();
   }
 
   /** Runs {@code checkpoint} on this thread, once few enough others run. */

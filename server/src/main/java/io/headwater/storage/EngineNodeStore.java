@@ -44,6 +44,11 @@ public final class EngineNodeStore implements NodeStore {
   }
 
   @Override
+  public long getChangeCount() {
+    return scheduler.getChangeCount();
+  }
+
+  @Override
   public StoreStatus getStatus() {
     return engines.getStatus();
   }

@@ -85,7 +85,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             () ->
                 new CheckpointWriter(
                     engine, damage -> checkpointDamage = damage, summarizeContents()));
-    scheduler.addPartition(checkpointer);
+    scheduler.addPartition();
   }
 
   /** Loads the stored state. If it is damaged, the partition is empty and awaits an import. */

@@ -11,6 +11,9 @@ public interface NodeStore extends AutoCloseable {
    */
   void reclaimSpace(long freeBytes);
 
+  /** Returns the number of key changes that all partitions have committed since the start. */
+  long getChangeCount();
+
   /** See {@link EngineProvider#getStatus}. */
   StoreStatus getStatus();
 

@@ -298,7 +298,8 @@ public final class GroupLog {
     return !flushing && appliedIndex >= entryIndex.getLastIndexInSegment(segment);
   }
 
-  void requestFlush() {
+  /** Flushes the state machine, unless a flush is running or no applied entry needs one. */
+  public void requestFlush() {
     if (!flushing && appliedIndex > flushedIndex) {
       flushing = true;
       flushRequester.run();

@@ -7,10 +7,9 @@ import java.util.List;
  * Keeps the log near {@link LogConfig#maxLogBytes} by freeing its oldest segment.
  *
  * <p>Entries that a state machine has flushed are dropped, once the {@link LogArchive} has those
- * that other replicas need. If entries are applied but not flushed, all groups flush together,
- * which frees the whole log as of that moment, so this happens once per {@code maxLogBytes}
- * written. Other entries are copied to the end of the log, so that a slow or leaderless group pins
- * no segment.
+ * that other replicas need. {@link FlushRotation} has normally flushed them; otherwise their groups
+ * flush now. Other entries are copied to the end of the log, so that a slow or leaderless group
+ * pins no segment.
  */
 final class LogCompactor {
   private final WriteAheadLog log;
@@ -43,9 +42,9 @@ final class LogCompactor {
   }
 
   private void unblockSegment(int segment, List<GroupLog> blockingGroups) {
-    if (blockingGroups.stream().anyMatch(group -> group.needsFlush(segment))) {
-      log.getGroups().forEach(GroupLog::requestFlush);
-    }
+    blockingGroups.stream()
+        .filter(group -> group.needsFlush(segment))
+        .forEach(GroupLog::requestFlush);
     if (blockingGroups.stream().anyMatch(GroupLog::isFlushing)
         && log.getLogBytes() < maxLogBytes + maxLogBytes / 4) {
       return;

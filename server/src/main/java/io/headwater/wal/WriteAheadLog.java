@@ -35,6 +35,7 @@ public final class WriteAheadLog {
   private long checkpointEndLocation;
   private long durableLocation;
   private long unsyncedBytes;
+  private long appendedBytes;
   private long cachedBytes;
   private boolean closed;
 
@@ -166,6 +167,7 @@ public final class WriteAheadLog {
     unsubmittedFrames.add(frame);
     unsyncedFrames.add(frame);
     unsyncedBytes += frame.getSize();
+    appendedBytes += frame.getSize();
     endLocation = frame.getEndLocation();
     return frame;
   }
@@ -187,6 +189,11 @@ public final class WriteAheadLog {
     } else {
       waiters.add(new Waiter(endLocation, callback));
     }
+  }
+
+  /** Returns the size of all records since the start. */
+  long getAppendedBytes() {
+    return appendedBytes;
   }
 
   long getDurableLocation() {

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.headwater.simulation.SimulatedProcess;
+import io.headwater.wal.FlushRotation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -325,6 +326,34 @@ class RaftGroupTest {
 
     assertEquals(RaftGroup.READ_FAILED, site.read(site.getNode(0), 0));
     assertTrue(site.findLeader(0).nodeId >= 3);
+  }
+
+  @Test
+  void flushesAfterARotationOfKeyChanges() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 3);
+    site.waitUntilConverged();
+    SimulatedNode node = site.getNode(0);
+    int flushCount = node.machines.getFirst().getFlushCount();
+
+    node.host.setChangeCounter(() -> FlushRotation.CHANGES_PER_ROTATION);
+    site.simulator.runFor(Duration.ofSeconds(1));
+
+    assertEquals(flushCount + 1, node.machines.getFirst().getFlushCount());
+  }
+
+  @Test
+  void restartedReplicaLearnsItsFlushedPositionBeforeItsLogIsFull() {
+    var site = SimulatedSite.startSite(1, TINY_CONFIG, 3, 1);
+    site.commitEntries(0, 200);
+    site.waitUntilConverged();
+    SimulatedNode node = site.getNode(2);
+    node.kill();
+
+    node.start();
+    site.simulator.runFor(Duration.ofMillis(1));
+
+    assertEquals(1, node.machines.getFirst().getFlushCount());
   }
 
   @Test

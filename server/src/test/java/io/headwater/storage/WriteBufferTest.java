@@ -120,15 +120,10 @@ class WriteBufferTest {
   }
 
   @Test
-  void flushesThePartitionsInTurnWithinTheReplayLimit() {
-    writeRecords(store, 1, PAYLOAD_BYTES);
-    writeRecords(openPartition(1), 1, PAYLOAD_BYTES);
-    for (int partition = 0; partition < 2; partition++) {
-      scheduler.addChanges((int) CheckpointScheduler.CHANGES_PER_FLUSH / 2 - 3);
-      assertThat(isDurable(partition)).isFalse();
-      scheduler.addChanges(3);
-      assertThat(isDurable(partition)).isTrue();
-    }
+  void countsTheKeyChangesOfAllPartitions() {
+    writeRecords(store, 2, PAYLOAD_BYTES);
+    writeRecords(openPartition(1), 3, PAYLOAD_BYTES);
+    assertThat(scheduler.getChangeCount()).isEqualTo(5);
   }
 
   @Test
@@ -199,14 +194,6 @@ class WriteBufferTest {
     StoreBatch batch = store.beginBatch();
     batch.changeKey(new KeyWrite(KEY, previous, next, null, null, increment, null));
     batch.commit(TestStores.HEADER);
-  }
-
-  private boolean isDurable(int partition) {
-    while (!backgroundTasks.isEmpty()) {
-      backgroundTasks.remove().run();
-    }
-    var restarted = new MemoryEngine(engines.get(partition).getDurableImage(), 1, Runnable::run);
-    return restarted.getValue(Family.METADATA, RowKeys.encodeKey(KEY)) != null;
   }
 
   private MemoryEngine createEngine() {

@@ -1,10 +1,10 @@
 package io.headwater.storage.rocks;
 
-import io.headwater.storage.CheckpointScheduler;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
+import io.headwater.wal.FlushRotation;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
   public static final int SCALE = 512;
 
   /** The time between two flushes at 37,500 writes/s. */
-  public static final int FLUSH_SECONDS = (int) (CheckpointScheduler.CHANGES_PER_FLUSH / 37_500);
+  public static final int FLUSH_SECONDS = (int) (FlushRotation.CHANGES_PER_ROTATION / 37_500);
 
   private static final int REPLICA_COUNT = 32;
 
