@@ -61,6 +61,7 @@ final class RocksEngine implements Engine {
   private boolean closed;
   private int exportCount;
   private @Nullable RocksImporter importer;
+  private volatile CompletableFuture<Void> lastImportTask = CompletableFuture.completedFuture(null);
   private volatile @Nullable RocksDatabase database;
 
   /** The size of the batches that no scheduled or running flush covers. */
@@ -281,8 +282,15 @@ final class RocksEngine implements Engine {
   @Override
   public CompletableFuture<Void> importChunk(byte[] chunk) {
     RocksImporter current = Objects.requireNonNull(importer);
-    return CompletableFuture.runAsync(
-        () -> writeChunk(current, chunk), provider.getImportExecutor());
+    return submitImportTask(() -> writeChunk(current, chunk));
+  }
+
+  /** Tasks of one engine run in order; those of other engines need not wait for their syncs. */
+  private CompletableFuture<Void> submitImportTask(Runnable task) {
+    CompletableFuture<Void> result =
+        lastImportTask.thenRunAsync(task, provider.getImportExecutor());
+    lastImportTask = result.exceptionally(_ -> null);
+    return result;
   }
 
   /** The files of an import that has filled the disk would block the log and all other imports. */
@@ -316,7 +324,7 @@ final class RocksEngine implements Engine {
   /** Closes the file of an unfinished import after its queued chunks, without waiting for them. */
   private void cancelImport() {
     if (importer != null) {
-      provider.getImportExecutor().execute(importer::cancelImport);
+      var _ = submitImportTask(importer::cancelImport);
       importer = null;
     }
   }

@@ -64,6 +64,9 @@ public final class RocksEngineProvider implements EngineProvider {
   /** Opening and closing a database mostly waits for syncs. */
   private static final int OPEN_THREAD_COUNT = 16;
 
+  /** One for each transfer that a node receives at once. They mostly wait for syncs. */
+  private static final int IMPORT_THREAD_COUNT = 4;
+
   private final Config config;
   private final MemoryBudget budget;
   private final RocksOptions options;
@@ -74,7 +77,8 @@ public final class RocksEngineProvider implements EngineProvider {
   private final ExecutorService checkpointExecutor =
       createExecutor("storage-checkpoint-", CheckpointScheduler.MAX_RUNNING_CHECKPOINTS);
   private final ScheduledExecutorService monitorExecutor = createExecutor("storage-monitor-", 2);
-  private final ExecutorService importExecutor = createExecutor("storage-import-", 1);
+  private final ExecutorService importExecutor =
+      createExecutor("storage-import-", IMPORT_THREAD_COUNT);
   private final ExecutorService compactionExecutor;
   private final CompactionScheduler compactionScheduler;
   private final AtomicLong unflushedBytes = new AtomicLong();
@@ -206,7 +210,6 @@ public final class RocksEngineProvider implements EngineProvider {
     return sumDatabases(database -> database.getPropertySum(name));
   }
 
-  /** Returns an executor that runs its tasks in order. */
   Executor getImportExecutor() {
     return importExecutor;
   }
