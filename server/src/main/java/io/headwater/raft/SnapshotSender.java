@@ -18,9 +18,6 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
 
-  /** The number of chunks that may be sent but not installed. */
-  private static final int WINDOW_CHUNKS = 4;
-
   final int followerNodeId;
   private final GroupReplica replica;
   private final HostContext context;
@@ -141,7 +138,7 @@ final class SnapshotSender {
         || throttled
         || token == null
         || lastChunkSent
-        || uninstalledChunks.size() >= WINDOW_CHUNKS) {
+        || uninstalledChunks.size() >= context.outgoingSnapshots.computeWindowChunks()) {
       return;
     }
     readerBusy = true;

@@ -414,6 +414,7 @@ final class RocksEngine implements Engine {
         current.close();
       }
     }
+    lastImportTask.join();
   }
 
   private synchronized boolean tryWrite(RocksRedoLog.Batch batch) {
