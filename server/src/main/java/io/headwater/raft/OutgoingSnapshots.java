@@ -13,15 +13,6 @@ import java.util.concurrent.Semaphore;
  * scheduler, unless a method says otherwise.
  */
 final class OutgoingSnapshots {
-  /**
-   * At 1 MiB each, the chunks of all transfers fit the queue of one peer connection, which drops
-   * messages beyond 32 MiB.
-   */
-  private static final int TOTAL_WINDOW_CHUNKS = 24;
-
-  /** Covers a sync at the receiver, whose heap holds this many chunks for each of its transfers. */
-  private static final int MAX_WINDOW_CHUNKS = 12;
-
   private final Semaphore permits = new Semaphore(HostContext.MAX_SNAPSHOT_TRANSFERS);
   private final List<SnapshotSender> senders = new ArrayList<>();
 
@@ -47,12 +38,6 @@ final class OutgoingSnapshots {
 
   void addSender(SnapshotSender sender) {
     senders.add(sender);
-  }
-
-  /** Returns the number of chunks of one open transfer that may be sent but not installed. */
-  int computeWindowChunks() {
-    int transferCount = HostContext.MAX_SNAPSHOT_TRANSFERS - permits.availablePermits();
-    return Math.min(MAX_WINDOW_CHUNKS, TOTAL_WINDOW_CHUNKS / transferCount);
   }
 
   /** Called when a sender's reader has been closed. Thread-safe. */

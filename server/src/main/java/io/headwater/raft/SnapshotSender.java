@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
 
+  /** The number of chunks that may be sent but not installed. */
+  private static final int WINDOW_CHUNKS = 4;
+
   final int followerNodeId;
   private final GroupReplica replica;
   private final HostContext context;
@@ -138,7 +141,7 @@ final class SnapshotSender {
         || throttled
         || token == null
         || lastChunkSent
-        || uninstalledChunks.size() >= context.outgoingSnapshots.computeWindowChunks()) {
+        || uninstalledChunks.size() >= WINDOW_CHUNKS) {
       return;
     }
     readerBusy = true;
