@@ -97,4 +97,21 @@ beside the last two runs.
 The first run also had an outage of 10 minutes. The saturated site accepted 25,000 writes/s during it, and the node was current 141 s after its start.
 With all 37,500 it took 189 s: 157,000 writes/s on 7 busy cores. The goal of 120 s needs 225,000.
 
+## Refilling a node from several peers
+
+An emptied node receives four replicas at once, from their leaders, but one thread wrote and synced all of them. Five nodes on one busy machine held
+2 GB in 32 partitions. The runs used `scripts/measure-replacement` without its load, and builds without the slow start, so they show only the pipeline's limit.
+Each figure is the rate between 10% and 90% of the node's 1.2 GB, in seven alternating runs.
+
+| Build | MB/s | Median |
+|---|---|--:|
+| One import thread | 361, 379, 394, 425, 424, 393, 350 | 393 |
+| **A thread for each transfer** | 541, 239, 507, 660, 645, 459, 381 | 507 |
+| Also a window of 6 to 12 chunks instead of 4, in the commit "Widen the window of replica transfers" | 508, 296, 626, 550, 613, 521, 443 | 521 |
+
+The wider window stayed within the noise, and was reverted. It may matter where acknowledgements take tens of milliseconds.
+
+**The goal of 300 MB/s under load is not shown.** One run of the unchanged script, with 2,000 writes/s and 4,000 reads/s on the saturated machine, reached 35 MB/s with one import thread.
+That is in the range of the slow start and of each sender's floor of 20 MiB/s, so the latency feedback is the likely limit. Next, run the script on an idle machine.
+
 [Backups and restores](backup-files.md) use the same chunks.

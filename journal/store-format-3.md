@@ -72,6 +72,15 @@ A row key is `section (1) | suffix`. A `Table` declares its section number; the 
 Two were rejected: queue rows would stay in tiered runs long after their deletion. 128 replicas then need 52 MiB and about 4,600 descriptors
 while they are small.
 
+A whole idle node, with 20,000 keys and after a restart, was measured once with 8 and with 128 replicas:
+
+| Release | Descriptors | Threads | Anonymous memory, MiB | Live heap, MB | CPU ms/s without C2, 128 replicas |
+|---|---|---|---|---|--:|
+| 0.3.0 | 179; 1,499 | 67; 67 | 119; 198 | 14; 41 | 88 |
+| Format 3 | 164; 1,244 | 65; 65 | 119; 192 | 15; 46 | 93 |
+
+So an idle replica costs 9 descriptors instead of 11, no thread, and 0.6 MiB. Its hash tree is most of its heap, and grew by a seventh with the count of sub-rows.
+
 ## 2. Sub-rows and range reads
 
 A sub-row is an ordinary versioned record. Deltas, tombstones, undo rows, the hash tree and the stream treat it as a key. `SCAN`, `DBSIZE`, `WATCH`,
