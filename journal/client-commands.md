@@ -56,3 +56,6 @@ CPU time of one node per pipelined request of `valkey-benchmark -c 16 -P 32`, wi
 
 Both builds ran at the same time, so that they shared the machine's noise. Three earlier runs, in which the new build always ran second,
 gave medians of 1.07, 1.13 and 0.94. Neither method resolves a difference of a few percent.
+
+`RANDOMKEY` also took 4 to 11 s among 60,000 quarantined keys. A page ended after 256 of them, each page read its leaf from the start, and the pass from cursor 0 repeated the first one.
+A page now passes 4,096, and starts at its cursor. The command gets `-DIVERGED` after 65,536, because a null reply would claim an empty database. It was not timed again.
