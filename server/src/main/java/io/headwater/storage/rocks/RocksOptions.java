@@ -142,6 +142,12 @@ final class RocksOptions implements AutoCloseable {
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /**
+   * The block cache per replica from which filters are not partitioned. That saves a lookup 0.3 µs
+   * per run, but a filter of level 0 can have 5 MB, which a small cache would read again and again.
+   */
+  private static final long MIN_WHOLE_FILTER_CACHE_BYTES = 16L << 20;
+
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
   private final int replicaCount;
@@ -298,7 +304,9 @@ final class RocksOptions implements AutoCloseable {
             .setPinL0FilterAndIndexBlocksInCache(true)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setFilterPolicy(addResource(new BloomFilter(BLOOM_BITS_PER_KEY)))
-            .setPartitionFilters(true)
+            .setPartitionFilters(
+                family == Family.STATE
+                    || budget.getBlockCacheBytes() / replicaCount < MIN_WHOLE_FILTER_CACHE_BYTES)
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =

@@ -24,12 +24,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Statistics;
+import org.rocksdb.TickerType;
 
 @Timeout(120)
 class CompactionBacklogTest {
@@ -205,6 +209,37 @@ class CompactionBacklogTest {
           .isInstanceOf(DamagedDataException.class)
           .hasMessageContaining("column family METADATA has id=2; expected 1");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesTheFiltersThatANodeWithOtherMemoryHasWritten(boolean largeWriter) throws Exception {
+    try (RocksEngineProvider engines = openEngines(largeWriter, RocksOptions.Adjuster.NONE)) {
+      Engine engine = engines.openEngine(0);
+      engine.writeBatch(List.of(new Mutation.Put(Family.METADATA, new byte[] {9}, new byte[1])));
+      flushRows(engine, 7);
+    }
+    try (var statistics = new Statistics();
+        RocksEngineProvider engines =
+            openEngines(
+                !largeWriter,
+                new RocksOptions.Adjuster() {
+                  @Override
+                  public void adjustDatabase(DBOptions options) {
+                    options.setStatistics(statistics);
+                  }
+                })) {
+      Engine engine = engines.openEngine(0);
+      assertThat(engine.getValue(Family.METADATA, new byte[] {0})).containsExactly(7);
+      assertThat(engine.getValue(Family.METADATA, new byte[] {5})).isNull();
+      assertThat(statistics.getTickerCount(TickerType.BLOOM_FILTER_USEFUL)).isPositive();
+    }
+  }
+
+  private RocksEngineProvider openEngines(boolean large, RocksOptions.Adjuster adjuster) {
+    long memoryBytes = large ? 1L << 30 : MemoryBudget.MIN_BYTES;
+    return new RocksEngineProvider(
+        new RocksEngineProvider.Config(directory, memoryBytes, 4, 3, false), adjuster);
   }
 
   @Test
