@@ -233,7 +233,7 @@ public final class Node implements AutoCloseable {
             MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
             new SystemClock(),
             threads.getConsensusLoop(),
-            threads.createScheduler("log-sync"),
+            threads.createLogSyncScheduler(),
             threads.createLogIoPool()),
         store,
         siteMarker,

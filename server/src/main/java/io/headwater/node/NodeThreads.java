@@ -3,16 +3,21 @@ package io.headwater.node;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.frontend.connection.ClientMetrics;
+import io.headwater.runtime.BatchController;
 import io.headwater.runtime.BatchingScheduler;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
+import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.runtime.NativeHeapTrimmer;
+import io.headwater.runtime.ProcessCpuMonitor;
 import io.headwater.runtime.RequestBudget;
+import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.Scheduler;
 import io.headwater.runtime.SystemClock;
 import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
+import io.headwater.runtime.TimeSlices;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
@@ -45,9 +50,11 @@ final class NodeThreads implements AutoCloseable {
   private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NettyNetwork network;
-  private final Scheduler consensusLoop;
+  private final EventExecutorScheduler consensusLoop;
   private final ThrottledBackgroundExecutor backgroundExecutor;
   private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
+  private final ProcessCpuMonitor cpuMonitor = new ProcessCpuMonitor();
+  private final List<ThreadScheduler> batchingThreads = new CopyOnWriteArrayList<>();
   private int pinnedLoopCount;
 
   NodeThreads(
@@ -59,8 +66,9 @@ final class NodeThreads implements AutoCloseable {
     this.cpus = config.node().cpus();
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
-    consensusLoop = createEventLoop("consensus");
-    pinEventLoop(consensusLoop);
+    consensusLoop = network.createScheduler("consensus");
+    prepareEventLoop(consensusLoop);
+    startBatchControl(ResourceMonitor.createMonitor(config.node().dataDirectory()));
     if (security != null) {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
@@ -119,13 +127,14 @@ final class NodeThreads implements AutoCloseable {
     int loopCount =
         cpus != null
             ? cpus.requestCpus().size() - 1
-            : cores < MIN_CORES_FOR_CLIENT_LOOPS ? 0 : cores / 4;
+            : cores < MIN_CORES_FOR_CLIENT_LOOPS ? 0 : Math.max(2, cores / 5);
     if (loopCount == 0) {
       return NettyNetwork.getEventLoop(consensusLoop);
     }
     EventLoopGroup eventLoops =
         NettyNetwork.createEventLoopGroup("client", Math.min(loopCount, 16));
-    eventLoops.forEach(this::pinEventLoop);
+    eventLoops.forEach(this::prepareEventLoop);
+    network.sharePolling(consensusLoop, eventLoops);
     stopSteps.addFirst(
         () ->
             eventLoops
@@ -140,16 +149,22 @@ final class NodeThreads implements AutoCloseable {
   }
 
   /** Returns a scheduler whose tasks may block. */
-  Scheduler createScheduler(String threadName) {
+  ThreadScheduler createScheduler(String threadName) {
     var scheduler = new ThreadScheduler(threadName, fatalErrorHandler);
     stopSteps.add(scheduler::close);
+    return scheduler;
+  }
+
+  Scheduler createLogSyncScheduler() {
+    Scheduler scheduler = createBatchingThread("log-sync");
+    scheduler.execute(TimeSlices::requestShortSlice);
     return scheduler;
   }
 
   List<Scheduler> createPartitionSchedulers() {
     int workerCount = cpus == null ? cores / 2 : Math.min(cores, cpus.workerCpus().size());
     return IntStream.range(0, Math.clamp(workerCount, 2, 16))
-        .mapToObj(index -> createScheduler("partition-" + index))
+        .mapToObj(index -> createBatchingThread("partition-" + index))
         .<Scheduler>map(
             thread -> new BatchingScheduler(thread, new SystemClock(), PARTITION_BATCH_INTERVAL))
         .toList();
@@ -172,7 +187,31 @@ final class NodeThreads implements AutoCloseable {
     stopSteps.forEach(Runnable::run);
   }
 
-  private void pinEventLoop(Executor eventLoop) {
+  private Scheduler createBatchingThread(String threadName) {
+    ThreadScheduler thread = createScheduler(threadName);
+    batchingThreads.add(thread);
+    return thread;
+  }
+
+  private void startBatchControl(ResourceMonitor machine) {
+    var controller = new BatchController();
+    createScheduler("batch-control")
+        .scheduleRepeatedly(
+            BatchController.SAMPLE_PERIOD,
+            () -> {
+              double factor =
+                  controller.updateFactor(
+                      Math.max(machine.sampleCpuLoad(), cpuMonitor.sampleProcessCpuCount() / cores),
+                      cpuMonitor.sampleMaxThreadUtilization());
+              batchingThreads.forEach(thread -> thread.setBatchFactor(factor));
+              // A read waits for this interval several times.
+              consensusLoop.setBatchFactor(Math.min(1, factor));
+            });
+  }
+
+  private void prepareEventLoop(Executor eventLoop) {
+    eventLoop.execute(TimeSlices::requestShortSlice);
+    eventLoop.execute(cpuMonitor::addCurrentThread);
     if (cpus != null) {
       List<Integer> cpu = List.of(cpus.requestCpus().get(pinnedLoopCount++));
       eventLoop.execute(() -> CoreAffinity.confineThread(CoreAffinity.CURRENT_THREAD, cpu));

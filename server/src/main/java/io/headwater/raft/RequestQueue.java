@@ -24,15 +24,15 @@ final class RequestQueue {
   private final Queue<Runnable> requests = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Scheduler scheduler;
-  private final Duration interval;
+  private final Duration busyInterval;
   private final Queue<Runnable> nextBatchTasks = new ArrayDeque<>();
   private boolean batchPending;
   private int undelayedBatchesLeft;
   private double meanDelayedBatchSize;
 
-  RequestQueue(Scheduler scheduler, Duration interval) {
+  RequestQueue(Scheduler scheduler, Duration busyInterval) {
     this.scheduler = scheduler;
-    this.interval = interval;
+    this.busyInterval = busyInterval;
   }
 
   void submit(Runnable request) {
@@ -70,6 +70,7 @@ final class RequestQueue {
       undelayedBatchesLeft =
           meanDelayedBatchSize < MIN_USEFUL_BATCH_SIZE ? UNDELAYED_BATCH_COUNT : 0;
     }
+    Duration interval = scheduler.scaleBatchInterval(busyInterval);
     if (undelayedBatchesLeft == 0 && requestCount < MAX_BATCH_SIZE && interval.isPositive()) {
       batchPending = true;
       scheduler.scheduleBatch(interval, () -> runBatch(true));

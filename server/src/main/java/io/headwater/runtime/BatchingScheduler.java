@@ -17,7 +17,7 @@ public final class BatchingScheduler implements Scheduler {
 
   private final Scheduler delegate;
   private final Clock clock;
-  private final Duration interval;
+  private final Duration busyInterval;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Runnable nextTaskRunner = this::runNextTask;
 
@@ -28,10 +28,10 @@ public final class BatchingScheduler implements Scheduler {
   private long sampleStartNanos;
   private volatile boolean batching;
 
-  public BatchingScheduler(Scheduler delegate, Clock clock, Duration interval) {
+  public BatchingScheduler(Scheduler delegate, Clock clock, Duration busyInterval) {
     this.delegate = delegate;
     this.clock = clock;
-    this.interval = interval;
+    this.busyInterval = busyInterval;
     sampleStartNanos = clock.getNanoTime();
   }
 
@@ -80,6 +80,7 @@ public final class BatchingScheduler implements Scheduler {
   }
 
   private void startInterval() {
+    Duration interval = delegate.scaleBatchInterval(busyInterval);
     long intervalCount = (clock.getNanoTime() - sampleStartNanos) / interval.toNanos();
     if (intervalCount >= INTERVALS_PER_SAMPLE) {
       sampleStartNanos = clock.getNanoTime();

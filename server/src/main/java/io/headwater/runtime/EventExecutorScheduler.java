@@ -14,6 +14,7 @@ public class EventExecutorScheduler implements Scheduler, AutoCloseable {
   private final EventExecutor executor;
   private final Consumer<Throwable> fatalErrorHandler;
   private volatile boolean stopped;
+  private volatile double batchFactor = 1;
 
   /**
    * Creates the scheduler.
@@ -54,6 +55,15 @@ public class EventExecutorScheduler implements Scheduler, AutoCloseable {
   @Override
   public final boolean isCurrentThread() {
     return executor.inEventLoop();
+  }
+
+  @Override
+  public final Duration scaleBatchInterval(Duration busyInterval) {
+    return Duration.ofNanos((long) (busyInterval.toNanos() * batchFactor));
+  }
+
+  public final void setBatchFactor(double factor) {
+    batchFactor = factor;
   }
 
   /** Runs {@code task} now, with the error handling of a task. Call it on the executor's thread. */

@@ -29,6 +29,14 @@ public interface Scheduler extends Executor {
   }
 
   /**
+   * Returns the time for which work of this scheduler should wait for a batch now, given {@code
+   * busyInterval} for a node with busy CPUs. See {@link BatchController}.
+   */
+  default Duration scaleBatchInterval(Duration busyInterval) {
+    return busyInterval;
+  }
+
+  /**
    * Returns true only if the caller is a task of this scheduler, which lets it skip a thread hop.
    */
   default boolean isCurrentThread() {

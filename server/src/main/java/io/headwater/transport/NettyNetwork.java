@@ -1,6 +1,7 @@
 package io.headwater.transport;
 
 import io.headwater.runtime.DescriptorBudget;
+import io.headwater.runtime.EventExecutorScheduler;
 import io.headwater.runtime.Scheduler;
 import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.Bootstrap;
@@ -84,7 +85,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /** Returns a new event loop, whose tasks must not block. {@link #close} stops it. */
-  public Scheduler createScheduler(String threadName) {
+  public EventExecutorScheduler createScheduler(String threadName) {
     return createEventLoopScheduler(threadName);
   }
 
@@ -204,6 +205,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return createEventLoop(this, executor, factory);
       }
     };
+  }
+
+  /** Makes {@code eventLoops} sleep between polls while {@code scheduler} runs in batches. */
+  public void sharePolling(Scheduler scheduler, EventLoopGroup eventLoops) {
+    for (var eventLoop : eventLoops) {
+      var follower = new NettyScheduler((EventLoop) eventLoop, fatalErrorHandler);
+      follower.execute(() -> follower.followPolls(requireEventLoop(scheduler)));
+    }
   }
 
   private static IoEventLoop createEventLoop(

@@ -12,8 +12,12 @@ final class NettyScheduler extends EventExecutorScheduler {
   /** The poll between two batches answers the peers' messages and takes their replies. */
   private static final int POLLS_PER_BATCH = 2;
 
+  private static final int MAX_MISSED_POLL_COUNT = 8;
+  private static final Duration POLL_CHECK_INTERVAL = Duration.ofMillis(50);
+
   final SingleThreadEventLoop eventLoop;
-  private long lastPollNanos = System.nanoTime();
+  private volatile long lastPollNanos = System.nanoTime();
+  private volatile long pollPeriodNanos;
 
   NettyScheduler(EventLoop eventLoop, Consumer<Throwable> fatalErrorHandler) {
     super(eventLoop, fatalErrorHandler);
@@ -26,8 +30,23 @@ final class NettyScheduler extends EventExecutorScheduler {
    */
   @Override
   public void scheduleBatch(Duration interval, Runnable task) {
+    pollPeriodNanos = interval.toNanos() / POLLS_PER_BATCH;
+    pollBefore(task, POLLS_PER_BATCH, pollPeriodNanos);
+  }
 
-    pollBefore(task, POLLS_PER_BATCH, interval.toNanos() / POLLS_PER_BATCH);
+  /** From now on, polls midway between the polls of {@code other} whenever that loop polls. */
+  void followPolls(NettyScheduler other) {
+    long periodNanos = other.pollPeriodNanos;
+    long otherPollNanos = other.lastPollNanos;
+    if (System.nanoTime() - otherPollNanos < MAX_MISSED_POLL_COUNT * periodNanos) {
+      // The nearest midpoint, so that two polls are at least half a period apart.
+      long pollNanos = lastPollNanos;
+      lastPollNanos =
+          pollNanos + periodNanos / 2 - Math.floorMod(pollNanos - otherPollNanos, periodNanos);
+      pollBefore(() -> followPolls(other), 1, periodNanos);
+    } else {
+      schedule(POLL_CHECK_INTERVAL, () -> followPolls(other));
+    }
   }
 
   /** Runs {@code task} after the other tasks of this turn, and before the loop sleeps. */

@@ -156,7 +156,10 @@ final class SegmentWriter {
     writeFailure = null;
     deviceErrorCount = 0;
     syncCount++;
-    Duration delay = config.minSyncInterval().minusNanos(clock.getNanoTime() - startNanos);
+    Duration delay =
+        scheduler
+            .scaleBatchInterval(config.minSyncInterval())
+            .minusNanos(clock.getNanoTime() - startNanos);
     if (delay.isPositive() && frameCount >= MIN_FRAMES_FOR_DELAY && unsyncedFrames.isEmpty()) {
       scheduler.schedule(delay, this::writePendingFrames);
     } else {
