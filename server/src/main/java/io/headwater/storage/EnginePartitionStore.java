@@ -170,6 +170,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public boolean mayHaveBufferedChange(Key key) {
+    return buffer.mayHaveActiveChange(key);
+  }
+
+  @Override
   public BasePatch getBasePatch(Key key) {
     return keyRows.getBasePatch(key);
   }

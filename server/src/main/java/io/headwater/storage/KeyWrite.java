@@ -5,9 +5,9 @@ import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
-import io.headwater.record.Version;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +31,7 @@ public record KeyWrite(
     @Nullable BasePatch patch,
     byte @Nullable [] increment,
     byte @Nullable [] record) {
-  /**
-   * A checkpoint composes an increment with the key's stored row. If the previous change is at most
-   * this many positions old, that row is still buffered or in memory.
-   */
-  private static final long MAX_INCREMENT_DISTANCE = 65_536;
-
-  /** An increment that saves fewer bytes is not worth the read of that row. */
+  /** An increment that saves fewer bytes is not worth its composition at each replica. */
   private static final int MIN_SAVED_BYTES = 64;
 
   /** A read composes all consecutive increments in the write buffer, so their number is bounded. */
@@ -57,13 +51,16 @@ public record KeyWrite(
    *
    * @param delta if not null, the delta from the previous record to that of {@code next}
    * @param patchReader returns the patch of a key's previous record
+   * @param recent whether a key's previous change is in no checkpoint yet. Otherwise a replica
+   *     might have to read the key's row from its disk to store an increment.
    */
   public static KeyWrite planWrite(
       Key key,
       @Nullable KeyMetadata previous,
       @Nullable KeyState next,
       byte @Nullable [] delta,
-      Function<Key, BasePatch> patchReader) {
+      Function<Key, BasePatch> patchReader,
+      Predicate<Key> recent) {
     byte[] record = next == null ? null : next.record();
     if (previous == null
         || next == null
@@ -83,7 +80,7 @@ public record KeyWrite(
     }
     boolean incremental =
         patch.bytes().length - increment.length >= MIN_SAVED_BYTES
-            && isRecent(previous.version(), next.metadata().version())
+            && recent.test(key)
             && next.metadata().hash().high() % MEAN_INCREMENT_COUNT != 0;
     return new KeyWrite(
         key, previous, next.metadata(), null, patch, incremental ? increment : null, record);
@@ -94,10 +91,5 @@ public record KeyWrite(
     return new BasePatch(
         patch.baseId(),
         patch.isEmpty() ? increment : Patches.composePatches(List.of(patch.bytes(), increment)));
-  }
-
-  private static boolean isRecent(Version previous, Version next) {
-    long distance = next.sequence() - previous.sequence();
-    return previous.epoch() == next.epoch() && distance > 0 && distance <= MAX_INCREMENT_DISTANCE;
   }
 }

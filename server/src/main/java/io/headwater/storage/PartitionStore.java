@@ -42,6 +42,11 @@ public interface PartitionStore extends PartitionView {
   BasePatch getBasePatch(Key key);
 
   /**
+   * Returns true if {@code key} has changed since the last checkpoint began, and rarely otherwise.
+   */
+  boolean mayHaveBufferedChange(Key key);
+
+  /**
    * Returns whether cache misses currently wait for the device. Otherwise {@link #prefetchKeys}
    * costs more in thread wakeups than it saves. Thread-safe.
    */

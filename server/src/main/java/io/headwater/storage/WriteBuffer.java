@@ -176,6 +176,11 @@ final class WriteBuffer implements EngineView {
     return state.queueRange;
   }
 
+  /** Returns false only if the active changes have none of {@code key}. Thread-safe. */
+  boolean mayHaveActiveChange(Key key) {
+    return state.active.keyLog().mayHaveChangedSince(key, HashIndex.ABSENT + 1);
+  }
+
   /** Returns a condition that is false once a change of {@code key} follows those published now. */
   BooleanSupplier watchKey(Key key) {
     BufferedChanges start = state.active;

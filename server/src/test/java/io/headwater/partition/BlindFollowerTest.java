@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.partition.PartitionHarness.Node;
-import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
-import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
@@ -45,7 +43,6 @@ class BlindFollowerTest {
     List<Long> initialReadCounts = countFollowerReads();
 
     for (int round = 0; round < 20; round++) {
-      skipPositions(1_000_000);
       keys.forEach(key -> changeValue(key, VALUE_BYTES, 20));
       flushStores();
       baseIds.add(readBaseId(partition.waitForLeader(), keys.getFirst()));
@@ -53,6 +50,29 @@ class BlindFollowerTest {
 
     assertThat(countFollowerReads()).isEqualTo(initialReadCounts);
     assertThat(baseIds).as("the bases of one key").hasSizeBetween(2, 5);
+    verifyReplicas();
+  }
+
+  @Test
+  void followerWithAnEarlierCheckpointComposesIncrementsWithItsRow() {
+    changeValue(KEY, 100 << 10, 0);
+    changeValue(KEY, 100 << 10, 2000);
+    flushStores();
+    // This change is a patch from the base, and stays in the leader's write buffer.
+    changeValue(KEY, 100 << 10, 1);
+    waitForApply();
+    Node follower = partition.listFollowers().getFirst();
+    follower.replica.getStore().flush(() -> {});
+    waitForApply();
+    long initialReadCount = follower.engine.openEngine(0).getKeyReadCount();
+
+    changeValue(KEY, 100 << 10, 1);
+    changeValue(KEY, 100 << 10, 1);
+    flushStores();
+
+    assertThat(follower.engine.openEngine(0).getKeyReadCount() - initialReadCount)
+        .as("rows that the follower's checkpoint has composed with increments")
+        .isEqualTo(1);
     verifyReplicas();
   }
 
@@ -67,7 +87,7 @@ class BlindFollowerTest {
       Node node = partition.nodes.get(random.nextInt(partition.nodes.size()));
       switch (random.nextInt(20)) {
         case 0 -> flushStores();
-        case 1 -> skipPositions(1_000_000);
+        case 1 -> node.replica.getStore().flush(() -> {});
         case 2 -> {
           partition.restartNode(node);
           partition.simulator.runFor(Duration.ofSeconds(5));
@@ -136,8 +156,7 @@ class BlindFollowerTest {
     System.arraycopy(original, 0, longer, 1, original.length);
     values.put(KEY, longer);
     changeValue(KEY, VALUE_BYTES, 0);
-    skipPositions(1_000_000);
-    waitForApply();
+    flushStores();
     KeyState state = partition.waitForLeader().replica.getStore().getState(KEY);
     Node follower = partition.listFollowers().getFirst();
     PartitionStore store = follower.replica.getStore();
@@ -145,24 +164,6 @@ class BlindFollowerTest {
     batch.changeKey(KeyWrite.createWhole(KEY, state.metadata(), state));
     batch.commit(store.getHeader());
     return follower;
-  }
-
-  /** Stands for the writes of other keys. */
-  private void skipPositions(long count) {
-    Node leader = partition.waitForLeader();
-    boolean[] applied = {false};
-    leader.scheduler.execute(
-        () -> {
-          PartitionState state = leader.leader.getPendingState().getState();
-          Version position = state.position();
-          leader
-              .leader
-              .getEntryBuilder()
-              .setState(
-                  state.withPosition(new Version(position.epoch(), position.sequence() + count)));
-          leader.leader.getEntryBuilder().commitEntry(() -> applied[0] = true);
-        });
-    partition.waitUntil(() -> applied[0]);
   }
 
   /** Changes four runs of {@code byteCount} bytes, or creates a value of {@code valueBytes}. */

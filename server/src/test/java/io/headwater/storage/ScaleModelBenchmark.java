@@ -217,7 +217,8 @@ final class ScaleModelBenchmark {
               _ ->
                   changedPatches.containsKey(key)
                       ? changedPatches.get(key)
-                      : store.getBasePatch(key));
+                      : store.getBasePatch(key),
+              store::mayHaveBufferedChange);
       changedPatches.put(key, write.patch());
       batch.changeKey(write);
       next.metadata().hash().writeTo(queueRow.writeSizedBytes(key.getBytes()));

@@ -240,7 +240,8 @@ class StoreModelTest {
             previous == null ? null : previous.metadata(),
             next,
             hasDelta ? Deltas.encodeDelta(previousRecord, record) : null,
-            patchReader);
+            patchReader,
+            _ -> random.nextInt(4) > 0);
     model.changeKey(key, next);
     return write;
   }

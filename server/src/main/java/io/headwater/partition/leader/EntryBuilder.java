@@ -127,7 +127,12 @@ public final class EntryBuilder {
     byte[] usedDelta = delta != null && delta.length < recordBytes ? delta : null;
     KeyWrite write =
         KeyWrite.planWrite(
-            key, pending.getKeyMetadata(key), next, usedDelta, pending::getBasePatch);
+            key,
+            pending.getKeyMetadata(key),
+            next,
+            usedDelta,
+            pending::getBasePatch,
+            pending::hasRecentChange);
     var mutation = new KeyMutation(write, next, usedDelta, inflatedDelta);
     mutations.add(mutation);
     pending.addMutation(mutation, pendingEntry);

@@ -103,6 +103,11 @@ public final class PendingState implements KeyStates {
         : Objects.requireNonNull(mutation.write().patch());
   }
 
+  /** Returns true if no checkpoint has the last change of {@code key} yet, and rarely otherwise. */
+  boolean hasRecentChange(Key key) {
+    return unappliedChanges.containsKey(key) || store.mayHaveBufferedChange(key);
+  }
+
   void setState(PartitionState newState) {
     state = newState;
   }

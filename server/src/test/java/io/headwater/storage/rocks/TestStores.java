@@ -94,7 +94,8 @@ public final class TestStores {
             previous == null ? null : previous.metadata(),
             KeyState.createState(key, version, record),
             hasDelta ? Deltas.encodeDelta(previous.record(), record) : null,
-            store::getBasePatch));
+            store::getBasePatch,
+            store::mayHaveBufferedChange));
     batch.commit(HEADER);
   }
 
