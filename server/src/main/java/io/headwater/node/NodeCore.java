@@ -179,6 +179,8 @@ public final class NodeCore implements KeyValueService {
                 new ReplyCredit(),
                 resources.siteMarker().getServedIncarnations(),
                 stallMonitor.getPauseDetector()));
+    links.exchangeOverloadReports(
+        resources.backgroundExecutor(), partition -> findPartition(partition) != null);
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

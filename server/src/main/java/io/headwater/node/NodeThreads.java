@@ -83,15 +83,16 @@ final class NodeThreads implements AutoCloseable {
                 Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,
                 Limits.TARGET_READ_LATENCY),
-            () -> computeForegroundLatencyNanos(metrics),
+            () -> pollForegroundLatencyNanos(metrics),
+            ResourceMonitor.createMonitor(config.node().dataDirectory())::sampleSaturation,
             fatalErrorHandler);
   }
 
-  static long computeForegroundLatencyNanos(ClientMetrics metrics) {
+  static long pollForegroundLatencyNanos(ClientMetrics metrics) {
     return TimeUnit.MICROSECONDS.toNanos(
         Math.max(
-            metrics.getReadLatencies().getRecentP99Micros(),
-            metrics.getWriteLatencies().getRecentP99Micros() / WRITE_LATENCY_DIVISOR));
+            metrics.getReadLatencies().pollP99Micros(),
+            metrics.getWriteLatencies().pollP99Micros() / WRITE_LATENCY_DIVISOR));
   }
 
   /** Call this only in a process that runs nothing but one node. */

@@ -2,20 +2,30 @@ package io.headwater.runtime;
 
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 
 /**
- * A byte rate limit that falls while foreground reads are slower than both the target and their
+ * A byte rate limit that takes idle resources and yields to foreground requests
+ * (journal/catch-up-control.md). Requests are <i>slow</i> above both the target latency and their
  * baseline, which is their latency without background work. A lower rate cannot improve on that
- * baseline, and would only prolong the work (journal/link-use.md). Thread-safe.
+ * baseline, and would only prolong the work. Thread-safe.
  */
 final class AdaptiveRateLimiter {
-  static final long BASELINE_PERIOD_MILLIS = 500;
+  static final long ADJUSTMENT_PERIOD_MILLIS = 100;
 
-  private static final long ADJUSTMENT_PERIOD_NANOS = 100_000_000;
+  private static final int PERIODS_PER_BASELINE_SAMPLE = 5;
   private static final long MAX_BURST_NANOS = 10_000_000;
-  private static final double DECREASE_FACTOR = 0.7;
-  private static final double INCREASE_FACTOR = 1.2;
+
+  /** The factors of one adjustment, if requests are fast, slow or very slow. */
+  private record Factors(double fast, double slow, double verySlow) {}
+
+  private static final Factors IDLE_FACTORS = new Factors(1.3, 1.1, 0.8);
+  private static final Factors SATURATED_FACTORS = new Factors(1.1, 0.7, 0.5);
+
+  /** Requests are very slow above this multiple of the latency at which they are slow. */
+  private static final double VERY_SLOW_MULTIPLE = 1.5;
+
+  /** On saturated resources, a catch-up keeps only this share of the minimum rate. */
+  private static final double SATURATED_SHARE = 0.125;
 
   /** The baseline is the upper quartile of the samples of one minute. */
   private static final int BASELINE_SAMPLE_COUNT = 120;
@@ -32,33 +42,33 @@ final class AdaptiveRateLimiter {
   private static final double INITIAL_SHARE = 0.25;
 
   /**
-   * The busy time in which the minimum rises to its full value, and the idle time that resets it.
+   * The busy baseline samples in which the minimum rises to its full value, and the idle ones that
+   * reset it.
    */
-  private static final int SLOW_START_PERIOD_COUNT = 40;
+  private static final int SLOW_START_SAMPLE_COUNT = 40;
 
   private final long[] baselineSamples = new long[BASELINE_SAMPLE_COUNT];
   private final Limits limits;
   private final Clock clock;
-  private final LongSupplier readLatencyNanos;
   private double bytesPerSecond;
+  private double measuredBytesPerSecond;
   private long nextStartNanos;
   private long periodStartNanos;
   private long periodBytes;
+  private long periodCount;
+  private long latencyNanos;
   private int baselineIndex;
-  private long baselinePeriodBytes;
   private long baselineNanos;
-  private int busyPeriodCount;
-  private long nextLatencyCheckNanos;
-  private boolean latencyCritical;
+  private int busySampleCount;
+  private boolean overloaded;
+  private boolean followerOverloaded;
 
-  AdaptiveRateLimiter(Limits limits, Clock clock, LongSupplier readLatencyNanos) {
+  AdaptiveRateLimiter(Limits limits, Clock clock) {
     this.limits = limits;
     this.clock = clock;
-    this.readLatencyNanos = readLatencyNanos;
     bytesPerSecond = (double) limits.maxBytesPerSecond();
     nextStartNanos = clock.getNanoTime();
     periodStartNanos = nextStartNanos;
-    nextLatencyCheckNanos = nextStartNanos;
   }
 
   /** Returns how long the next task must wait; zero or less if it may start. */
@@ -70,66 +80,107 @@ final class AdaptiveRateLimiter {
     return (long) bytesPerSecond;
   }
 
-  /** Returns whether reads take over twice the target, whatever their baseline. */
+  /** Returns whether requests take over twice the target, whatever their baseline. */
   synchronized boolean isLatencyCritical() {
-    long nowNanos = clock.getNanoTime();
-    if (nowNanos - nextLatencyCheckNanos >= 0) {
-      nextLatencyCheckNanos = nowNanos + ADJUSTMENT_PERIOD_NANOS;
-      latencyCritical = readLatencyNanos.getAsLong() > 2 * limits.targetReadLatency().toNanos();
-    }
-    return latencyCritical;
+    return latencyNanos > 2 * limits.targetReadLatency().toNanos();
   }
 
-  /** Records that a task has read {@code byteCount} bytes. */
-  synchronized void chargeBytes(long byteCount) {
-    long nowNanos = clock.getNanoTime();
+  /** See {@link BackgroundExecutor#isOverloaded}. */
+  synchronized boolean isOverloaded() {
+    return overloaded;
+  }
+
+  /** Makes the next adjustment treat this node as overloaded. */
+  synchronized void yieldToFollower() {
+    followerOverloaded = true;
+  }
+
+  /**
+   * Records that a task has read {@code byteCount} bytes.
+   *
+   * @param catchUp whether it may be slowed below the minimum rate
+   */
+  synchronized void chargeBytes(long byteCount, boolean catchUp) {
+    double rate = catchUp ? bytesPerSecond : Math.max(bytesPerSecond, getMinBytesPerSecond());
     periodBytes += byteCount;
-    baselinePeriodBytes += byteCount;
-    if (nowNanos - periodStartNanos >= ADJUSTMENT_PERIOD_NANOS) {
-      adjustRate(nowNanos);
-    }
     nextStartNanos =
-        Math.max(nextStartNanos, nowNanos - MAX_BURST_NANOS)
-            + (long) (byteCount * 1e9 / bytesPerSecond);
+        Math.max(nextStartNanos, clock.getNanoTime() - MAX_BURST_NANOS)
+            + (long) (byteCount * 1e9 / rate);
   }
 
-  /** Call this every {@link #BASELINE_PERIOD_MILLIS}. A busy period can only lower the baseline. */
-  synchronized void sampleBaseline() {
+  /** Returns whether the next {@link #finishPeriod} depends on the saturation. */
+  synchronized boolean needsSaturation(long periodLatencyNanos) {
+    return isWorking() || periodLatencyNanos > getSlowNanos();
+  }
+
+  /**
+   * Call this every {@link #ADJUSTMENT_PERIOD_MILLIS}.
+   *
+   * @param periodLatencyNanos a high percentile of the period's requests, or 0 without any
+   * @param saturated whether the CPUs or the disk had no capacity left
+   */
+  synchronized void finishPeriod(long periodLatencyNanos, boolean saturated) {
+    long nowNanos = clock.getNanoTime();
+    double periodRate = periodBytes * 1e9 / Math.max(1, nowNanos - periodStartNanos);
+    measuredBytesPerSecond += (periodRate - measuredBytesPerSecond) / 3;
+    latencyNanos = periodLatencyNanos;
+    overloaded = saturated && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos();
+    if (isWorking()) {
+      adjustRate(saturated || followerOverloaded, Math.max(periodRate, measuredBytesPerSecond));
+    }
+    if (++periodCount % PERIODS_PER_BASELINE_SAMPLE == 0) {
+      sampleBaseline();
+    }
+    followerOverloaded = false;
+    periodStartNanos = nowNanos;
+    periodBytes = 0;
+  }
+
+  private boolean isWorking() {
+    return periodBytes > 0 || getDelayNanos() > 0;
+  }
+
+  private double getSlowNanos() {
+    return Math.max(
+        (double) limits.targetReadLatency().toNanos(), MAX_LATENCY_PER_BASELINE * baselineNanos);
+  }
+
+  private double getMinBytesPerSecond() {
+    double remainingShare = 1 - (double) busySampleCount / SLOW_START_SAMPLE_COUNT;
+    return (double) limits.minBytesPerSecond() * Math.pow(INITIAL_SHARE, remainingShare);
+  }
+
+  private void adjustRate(boolean saturated, double usedBytesPerSecond) {
+    Factors factors = saturated ? SATURATED_FACTORS : IDLE_FACTORS;
+    double factor =
+        followerOverloaded || latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
+            ? factors.verySlow
+            : latencyNanos > getSlowNanos() ? factors.slow : factors.fast;
+    // A limit above the used rate restrains nothing, so a decrease starts from the lower one.
+    double rate =
+        factor * (factor < 1 ? Math.min(bytesPerSecond, usedBytesPerSecond) : bytesPerSecond);
+    // A jump back to the minimum would saturate the node again.
+    double minRate =
+        saturated
+            ? SATURATED_SHARE * (double) limits.minBytesPerSecond()
+            : Math.min(getMinBytesPerSecond(), IDLE_FACTORS.slow * bytesPerSecond);
+    bytesPerSecond = Math.clamp(rate, minRate, (double) limits.maxBytesPerSecond());
+  }
+
+  /** A busy period can only lower the baseline. */
+  private void sampleBaseline() {
     boolean idle =
         getDelayNanos() <= 0
-            && baselinePeriodBytes * 1000.0 / BASELINE_PERIOD_MILLIS
-                < IDLE_SHARE * getMinBytesPerSecond();
-    long latencyNanos = readLatencyNanos.getAsLong();
+            && measuredBytesPerSecond
+                < IDLE_SHARE * Math.min(getMinBytesPerSecond(), bytesPerSecond);
     baselineSamples[baselineIndex] = idle ? latencyNanos : Math.min(latencyNanos, baselineNanos);
     baselineIndex = (baselineIndex + 1) % BASELINE_SAMPLE_COUNT;
-    baselinePeriodBytes = 0;
-    busyPeriodCount = Math.clamp(busyPeriodCount + (idle ? -1L : 1L), 0, SLOW_START_PERIOD_COUNT);
-    if (busyPeriodCount == 0) {
+    busySampleCount = Math.clamp(busySampleCount + (idle ? -1L : 1L), 0, SLOW_START_SAMPLE_COUNT);
+    if (busySampleCount == 0) {
       bytesPerSecond =
           latencyNanos > 0 ? getMinBytesPerSecond() : (double) limits.maxBytesPerSecond();
     }
     baselineNanos =
         Arrays.stream(baselineSamples).sorted().toArray()[BASELINE_SAMPLE_COUNT * 3 / 4];
-  }
-
-  private double getMinBytesPerSecond() {
-    double remainingShare = 1 - (double) busyPeriodCount / SLOW_START_PERIOD_COUNT;
-    return (double) limits.minBytesPerSecond() * Math.pow(INITIAL_SHARE, remainingShare);
-  }
-
-  private void adjustRate(long nowNanos) {
-    double maxLatencyNanos =
-        Math.max(
-            (double) limits.targetReadLatency().toNanos(),
-            MAX_LATENCY_PER_BASELINE * baselineNanos);
-    // A limit above the measured rate restrains nothing, so a decrease starts from the lower one.
-    double measuredRate = periodBytes * 1e9 / (nowNanos - periodStartNanos);
-    double rate =
-        readLatencyNanos.getAsLong() > maxLatencyNanos
-            ? Math.min(bytesPerSecond, measuredRate) * DECREASE_FACTOR
-            : bytesPerSecond * INCREASE_FACTOR;
-    bytesPerSecond = Math.clamp(rate, getMinBytesPerSecond(), (double) limits.maxBytesPerSecond());
-    periodStartNanos = nowNanos;
-    periodBytes = 0;
   }
 }

@@ -18,4 +18,20 @@ public interface BackgroundExecutor {
   default void submitDeferrable(LongSupplier task) {
     submit(task);
   }
+
+  /**
+   * Like {@link #submit}, for the catch-up of a sink. It slows down further while requests wait for
+   * saturated CPUs or disks.
+   */
+  default void submitCatchUp(LongSupplier task) {
+    submit(task);
+  }
+
+  /** Returns whether this node's requests are very slow while its CPUs or disk are saturated. */
+  default boolean isOverloaded() {
+    return false;
+  }
+
+  /** Slows background work, because a node that applies this node's entries is overloaded. */
+  default void yieldToFollower() {}
 }

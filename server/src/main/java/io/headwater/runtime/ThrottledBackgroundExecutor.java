@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -19,7 +20,8 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   /**
    * The range of the rate limit, and the latency that steers it.
    *
-   * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work finishes
+   * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work
+   *     finishes. A catch-up on saturated resources keeps an eighth of it.
    * @param targetReadLatency the foreground read latency above which the rate falls
    */
   public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {
@@ -55,14 +57,16 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   private volatile long lastReadNanos = System.nanoTime() - DEFERRAL_NANOS;
 
   /**
-   * @param readLatencyNanos returns a high percentile of the recent foreground read latency, or 0
-   *     without reads; called by one thread at a time
+   * @param latencyNanos returns a high percentile of the foreground latency since its last call, or
+   *     0 without requests
+   * @param saturated returns whether the CPUs or the disk were saturated since its last call
    * @param fatalErrorHandler gets each exception that escapes a task
    */
   public ThrottledBackgroundExecutor(
       int threadCount,
       Limits limits,
-      LongSupplier readLatencyNanos,
+      LongSupplier latencyNanos,
+      BooleanSupplier saturated,
       Consumer<Throwable> fatalErrorHandler) {
     this.threads =
         new ThreadPoolExecutor(
@@ -74,37 +78,52 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
             Thread.ofPlatform().name("background-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     threads.prestartAllCoreThreads();
-    this.limiter = new AdaptiveRateLimiter(limits, new SystemClock(), readLatencyNanos);
+    this.limiter = new AdaptiveRateLimiter(limits, new SystemClock());
     this.fatalErrorHandler = fatalErrorHandler;
-    long periodMillis = AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS;
+    long periodMillis = AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS;
     var _ =
         timer.scheduleWithFixedDelay(
-            limiter::sampleBaseline, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+            () -> finishPeriod(latencyNanos, saturated),
+            periodMillis,
+            periodMillis,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override
   public void submit(LongSupplier task) {
-    enqueueTask(
-        () -> {
-          long byteCount = task.getAsLong();
-          if (byteCount > 0) {
-            lastReadNanos = System.nanoTime();
-          }
-          return byteCount;
-        });
+    enqueueRead(task, /* catchUp= */ false);
+  }
+
+  @Override
+  public void submitCatchUp(LongSupplier task) {
+    enqueueRead(task, /* catchUp= */ true);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return limiter.isOverloaded();
+  }
+
+  @Override
+  public void yieldToFollower() {
+    limiter.yieldToFollower();
   }
 
   @Override
   public void submitDeferrable(LongSupplier task) {
     long nowNanos = System.nanoTime();
     if (nowNanos - lastReadNanos >= DEFERRAL_NANOS && !limiter.isLatencyCritical()) {
-      enqueueTask(task);
+      enqueueTask(task, /* catchUp= */ false);
       return;
     }
     long startNanos =
         lastDeferredStartNanos.updateAndGet(
             lastNanos -> Math.max(lastNanos, nowNanos) + DEFERRAL_NANOS);
-    var _ = timer.schedule(() -> enqueueTask(task), startNanos - nowNanos, TimeUnit.NANOSECONDS);
+    var _ =
+        timer.schedule(
+            () -> enqueueTask(task, /* catchUp= */ false),
+            startNanos - nowNanos,
+            TimeUnit.NANOSECONDS);
   }
 
   /** Returns the current rate limit. */
@@ -119,16 +138,37 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
     threads.close();
   }
 
-  private void enqueueTask(LongSupplier task) {
-    threads.execute(() -> runThrottled(task));
+  private void finishPeriod(LongSupplier latencyNanos, BooleanSupplier saturated) {
+    try {
+      long nanos = latencyNanos.getAsLong();
+      limiter.finishPeriod(nanos, limiter.needsSaturation(nanos) && saturated.getAsBoolean());
+    } catch (RuntimeException failure) {
+      fatalErrorHandler.accept(failure);
+    }
   }
 
-  private void runThrottled(LongSupplier task) {
+  private void enqueueRead(LongSupplier task, boolean catchUp) {
+    enqueueTask(
+        () -> {
+          long byteCount = task.getAsLong();
+          if (byteCount > 0) {
+            lastReadNanos = System.nanoTime();
+          }
+          return byteCount;
+        },
+        catchUp);
+  }
+
+  private void enqueueTask(LongSupplier task, boolean catchUp) {
+    threads.execute(() -> runThrottled(task, catchUp));
+  }
+
+  private void runThrottled(LongSupplier task, boolean catchUp) {
     while (!threads.isShutdown()) {
       long delayNanos = limiter.getDelayNanos();
       if (delayNanos <= 0) {
         try {
-          RequestBudget.runTask(() -> limiter.chargeBytes(task.getAsLong()));
+          RequestBudget.runTask(() -> limiter.chargeBytes(task.getAsLong(), catchUp));
         } catch (Throwable failure) {
           fatalErrorHandler.accept(failure);
         }

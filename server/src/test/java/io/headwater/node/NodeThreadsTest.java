@@ -1,8 +1,8 @@
 package io.headwater.node;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.NodeConfig;
 import io.headwater.frontend.connection.ClientMetrics;
@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.HdrHistogram.Recorder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,33 +26,29 @@ class NodeThreadsTest {
     ClientMetrics metrics =
         SampledMetrics.createMetrics(Duration.ofMillis(readMillis), Duration.ofMillis(writeMillis));
 
-    assertThat(NodeThreads.computeForegroundLatencyNanos(metrics))
+    assertThat(NodeThreads.pollForegroundLatencyNanos(metrics))
         .isCloseTo(Duration.ofMillis(expectedMillis).toNanos(), withinPercentage(1));
   }
 
-  @ParameterizedTest
-  @CsvSource({"15, false", "25, true"})
-  void writeLatencyAbove20MillisLowersTheBackgroundRate(long writeMillis, boolean expectedLowered)
-      throws Exception {
-    ClientMetrics metrics =
-        SampledMetrics.createMetrics(Duration.ofMillis(1), Duration.ofMillis(writeMillis));
-    var adjustedRate = new CompletableFuture<Long>();
-    try (var threads =
-        new NodeThreads(createConfig(), metrics, null, adjustedRate::completeExceptionally)) {
+  @Test
+  void slowWritesLowerTheBackgroundRate() {
+    var metrics = new ClientMetrics();
+    Recorder writeMicros = metrics.getWriteLatencies().createRecorder();
+    var fatalError = new CompletableFuture<Throwable>();
+    try (var threads = new NodeThreads(createConfig(), metrics, null, fatalError::complete)) {
       ThrottledBackgroundExecutor executor = threads.getBackgroundExecutor();
       long initialRate = executor.getBytesPerSecond();
 
-      // The first task delays the second past the limiter's adjustment period of 100 ms.
-      executor.submit(() -> initialRate / 5);
-      executor.submit(() -> 0);
-      executor.submit(
-          () -> {
-            adjustedRate.complete(executor.getBytesPerSecond());
-            return 0;
-          });
-
-      assertThat(adjustedRate.get(20, SECONDS) < initialRate).isEqualTo(expectedLowered);
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                writeMicros.recordValue(40_000);
+                executor.submit(() -> 100_000);
+                return executor.getBytesPerSecond() < initialRate;
+              });
     }
+    assertThat(fatalError).isNotDone();
   }
 
   /** The node has one background thread. Its addresses are never bound. */

@@ -1,6 +1,7 @@
 package io.headwater.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import io.headwater.simulation.SimulatedProcess;
@@ -12,10 +13,9 @@ class AdaptiveRateLimiterTest {
   private static final Limits LIMITS = new Limits(16 << 20, 1 << 30, Duration.ofMillis(4));
 
   private final Simulator simulator = new Simulator(1);
-  private long readLatencyNanos;
   private final AdaptiveRateLimiter limiter =
-      new AdaptiveRateLimiter(
-          LIMITS, new SimulatedProcess(simulator, "node").getClock(), () -> readLatencyNanos);
+      new AdaptiveRateLimiter(LIMITS, new SimulatedProcess(simulator, "node").getClock());
+  private boolean saturated;
 
   @Test
   void keepsTheRateIfReadsAreAsSlowWithoutBackgroundWork() {
@@ -28,7 +28,7 @@ class AdaptiveRateLimiterTest {
   @Test
   void staysAtTheMinimumWhileBackgroundWorkRaisesLatency() {
     runSeconds(60, 20, false);
-    runSeconds(300, 40, true);
+    runSeconds(300, 50, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
@@ -36,7 +36,7 @@ class AdaptiveRateLimiterTest {
   @Test
   void shortLatencySpikeDoesNotRaiseTheBaseline() {
     runSeconds(10, 100, false);
-    runSeconds(25, 6, true);
+    runSeconds(25, 7, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
@@ -45,7 +45,7 @@ class AdaptiveRateLimiterTest {
   void fastReadsLowerTheBaselineDuringBackgroundWork() {
     runSeconds(60, 20, false);
     runSeconds(60, 1, true);
-    runSeconds(5, 6, true);
+    runSeconds(5, 7, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
@@ -73,16 +73,76 @@ class AdaptiveRateLimiterTest {
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
   }
 
-  private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {
-    readLatencyNanos = Duration.ofMillis(readLatencyMillis).toNanos();
-    for (int millis = 100; millis <= 1000 * seconds; millis += 100) {
-      simulator.runFor(Duration.ofMillis(100));
-      if (busy) {
-        limiter.chargeBytes(limiter.getBytesPerSecond() / 10);
-      }
-      if (millis % AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS == 0) {
-        limiter.sampleBaseline();
-      }
+  @Test
+  void slightlySlowRequestsLowerTheRateOnlyOnSaturatedResources() {
+    runSeconds(60, 2, false);
+    runSeconds(10, 5, true);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
+
+    saturated = true;
+    runSeconds(3, 5, true);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
+  }
+
+  @Test
+  void fastRequestsKeepTheRateOnSaturatedResources() {
+    saturated = true;
+    runSeconds(60, 2, false);
+    runSeconds(10, 2, true);
+
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
+    assertThat(limiter.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void firstDecreaseHalvesTheUsedRateAndNotTheLimit() {
+    runSeconds(60, 2, false);
+    for (int period = 0; period < 100; period++) {
+      runPeriod(2, 4_000_000);
     }
+
+    saturated = true;
+    runPeriod(20, 4_000_000);
+
+    assertThat(limiter.getBytesPerSecond()).isCloseTo(20_000_000, withinPercentage(1));
+    assertThat(limiter.isOverloaded()).isTrue();
+  }
+
+  @Test
+  void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
+    runSeconds(60, 0, false);
+    for (int period = 0; period < 20; period++) {
+      limiter.yieldToFollower();
+      runPeriod(0, limiter.getBytesPerSecond() / 10);
+    }
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
+    assertThat(limiter.isOverloaded()).isFalse();
+
+    runSeconds(3, 0, true);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
+  }
+
+  @Test
+  void otherWorkKeepsTheMinimumRateOnSaturatedResources() {
+    runSeconds(60, 2, false);
+    saturated = true;
+    runSeconds(30, 20, true);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    limiter.chargeBytes(LIMITS.minBytesPerSecond(), /* catchUp= */ false);
+
+    assertThat(limiter.getDelayNanos()).isCloseTo(1_000_000_000, withinPercentage(2));
+  }
+
+  private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {
+    for (int period = 0; period < 10 * seconds; period++) {
+      runPeriod(readLatencyMillis, busy ? limiter.getBytesPerSecond() / 10 : 0);
+    }
+  }
+
+  private void runPeriod(int readLatencyMillis, long byteCount) {
+    limiter.chargeBytes(byteCount, /* catchUp= */ true);
+    simulator.runFor(Duration.ofMillis(AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS));
+    limiter.finishPeriod(Duration.ofMillis(readLatencyMillis).toNanos(), saturated);
   }
 }

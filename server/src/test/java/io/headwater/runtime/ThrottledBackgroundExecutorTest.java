@@ -20,8 +20,7 @@ class ThrottledBackgroundExecutorTest {
   private final Simulator simulator = new Simulator(1);
   private final AtomicLong latencyNanos = new AtomicLong();
   private final AdaptiveRateLimiter limiter =
-      new AdaptiveRateLimiter(
-          LIMITS, new SimulatedProcess(simulator, "host").getClock(), latencyNanos::get);
+      new AdaptiveRateLimiter(LIMITS, new SimulatedProcess(simulator, "host").getClock());
 
   private long nextSampleNanos;
 
@@ -30,10 +29,10 @@ class ThrottledBackgroundExecutorTest {
     long byteCount = 0;
     while (simulator.getNanoTime() < endNanos) {
       simulator.runFor(Duration.ofNanos(Math.max(1000, limiter.getDelayNanos())));
-      limiter.chargeBytes(10_000);
+      limiter.chargeBytes(10_000, /* catchUp= */ true);
       if (simulator.getNanoTime() >= nextSampleNanos) {
-        nextSampleNanos += AdaptiveRateLimiter.BASELINE_PERIOD_MILLIS * 1_000_000;
-        limiter.sampleBaseline();
+        nextSampleNanos += AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS * 1_000_000;
+        limiter.finishPeriod(latencyNanos.get(), /* saturated= */ false);
       }
       byteCount += 10_000;
     }
@@ -43,7 +42,7 @@ class ThrottledBackgroundExecutorTest {
   @Test
   void rateFallsToTheFloorWhileReadsAreSlowAndRecovers() {
     assertThat(measureBytesPerSecond(1)).isCloseTo(100_000_000, withinPercentage(3));
-    latencyNanos.set(5_000_000);
+    latencyNanos.set(7_000_000);
     measureBytesPerSecond(20);
     assertThat(measureBytesPerSecond(5)).isCloseTo(1_000_000, withinPercentage(3));
     latencyNanos.set(1_000_000);
@@ -56,7 +55,8 @@ class ThrottledBackgroundExecutorTest {
     var fatalError = new CompletableFuture<Throwable>();
     var readTasks = new CountDownLatch(2);
     var deferrableTasks = new CountDownLatch(5);
-    try (var executor = new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, fatalError::complete)) {
+    try (var executor =
+        new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, () -> false, fatalError::complete)) {
       executor.submit(
           new LongSupplier() {
             @Override
@@ -87,8 +87,16 @@ class ThrottledBackgroundExecutorTest {
   void spacesDeferrableTasksWhileReadsAreSlow() throws Exception {
     var fatalError = new CompletableFuture<Throwable>();
     var tasks = new CountDownLatch(5);
+    // The second poll follows the first adjustment.
+    var polls = new CountDownLatch(2);
+    LongSupplier slowReads =
+        () -> {
+          polls.countDown();
+          return 9_000_000;
+        };
     try (var executor =
-        new ThrottledBackgroundExecutor(1, LIMITS, () -> 9_000_000, fatalError::complete)) {
+        new ThrottledBackgroundExecutor(1, LIMITS, slowReads, () -> false, fatalError::complete)) {
+      assertThat(polls.await(20, SECONDS)).isTrue();
       long startNanos = System.nanoTime();
       for (long count = tasks.getCount(); count > 0; count--) {
         executor.submitDeferrable(
@@ -107,7 +115,8 @@ class ThrottledBackgroundExecutorTest {
   @Test
   void delaysTaskAfterLargeReadAndReportsItsException() throws Exception {
     var fatalError = new CompletableFuture<Throwable>();
-    try (var executor = new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, fatalError::complete)) {
+    try (var executor =
+        new ThrottledBackgroundExecutor(1, LIMITS, () -> 0, () -> false, fatalError::complete)) {
       long startNanos = System.nanoTime();
       executor.submit(() -> 10_000_000);
       executor.submit(

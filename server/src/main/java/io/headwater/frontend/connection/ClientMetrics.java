@@ -45,7 +45,21 @@ public final class ClientMetrics {
     private final Histogram total = new Histogram(SIGNIFICANT_DIGITS);
     private final Histogram recent = new Histogram(SIGNIFICANT_DIGITS);
 
+    /** What {@link #collectValues} has taken from the recorders since the last sample. */
+    private final Histogram unsampled = new Histogram(SIGNIFICANT_DIGITS);
+
+    /** The same since the last {@link #pollP99Micros}. */
+    private final Histogram unpolled = new Histogram(SIGNIFICANT_DIGITS);
+
     private Latencies() {}
+
+    /** Returns the 99th percentile since the last call, or 0 if there was no command. */
+    public synchronized long pollP99Micros() {
+      collectValues();
+      long micros = unpolled.getValueAtPercentile(99);
+      unpolled.reset();
+      return micros;
+    }
 
     /** Returns a copy of the histogram from the server's start to the last sample. */
     public synchronized Histogram getTotalHistogram() {
@@ -69,9 +83,19 @@ public final class ClientMetrics {
     }
 
     private synchronized void takeSample() {
+      collectValues();
       recent.reset();
-      recorders.forEach(recorder -> recent.add(recorder.getIntervalHistogram()));
-      total.add(recent);
+      recent.add(unsampled);
+      total.add(unsampled);
+      unsampled.reset();
+    }
+
+    private void collectValues() {
+      for (Recorder recorder : recorders) {
+        Histogram interval = recorder.getIntervalHistogram();
+        unsampled.add(interval);
+        unpolled.add(interval);
+      }
     }
   }
 

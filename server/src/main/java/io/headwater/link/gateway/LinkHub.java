@@ -9,6 +9,7 @@ import io.headwater.link.pacing.CapUsage;
 import io.headwater.link.pacing.LeaderShare;
 import io.headwater.link.pacing.PathHistory;
 import io.headwater.link.pacing.RepairBacklog;
+import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ public final class LinkHub {
   /** Requests that several nodes send at about the same time cause one drain. */
   private static final int MIN_DRAIN_SPACING_TICKS = 4;
 
+  private record ReplicaLoad(BackgroundExecutor executor, IntPredicate hostedPartitions) {}
+
   private final NodeContext node;
 
   private final Map<String, RoutedLink> routedLinks = new ConcurrentSkipListMap<>();
@@ -43,6 +47,7 @@ public final class LinkHub {
   private final Function<String, Scheduler> schedulerFactory;
   private final PacketRouter router;
   private final Gateway gateway;
+  private volatile @Nullable ReplicaLoad replicaLoad;
   private long ticksSinceDrain = DRAIN_PERIOD_TICKS;
 
   /**
@@ -123,6 +128,16 @@ public final class LinkHub {
     routedLinks.put(remoteSite, new RoutedLink(node, site, link));
   }
 
+  /**
+   * Makes the leaders of a sink slow their {@code executor} while one of their followers is
+   * overloaded, because every replica applies a catch-up.
+   *
+   * @param hostedPartitions tells whether this node has a replica of a partition; thread-safe
+   */
+  public void exchangeOverloadReports(BackgroundExecutor executor, IntPredicate hostedPartitions) {
+    replicaLoad = new ReplicaLoad(executor, hostedPartitions);
+  }
+
   /** Returns the sites that have recently dialed this node while it did not know them. */
   public List<String> getUnlistedSites() {
     return gateway.getUnlistedSites();
@@ -177,6 +192,10 @@ public final class LinkHub {
         router.broadcastInboundBacklog(site.name());
       }
     }
+    ReplicaLoad load = replicaLoad;
+    if (load != null && load.executor.isOverloaded() && !isSource.getAsBoolean()) {
+      router.reportOverload(load.hostedPartitions);
+    }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
     OutboundLink relay = findRelay();
@@ -218,6 +237,14 @@ public final class LinkHub {
     @Override
     public void onInboundBacklog(SiteContext site) {
       site.received().recordPeerBacklog(node.clock().getNanoTime());
+    }
+
+    @Override
+    public void onFollowerOverload() {
+      ReplicaLoad load = replicaLoad;
+      if (load != null) {
+        load.executor.yieldToFollower();
+      }
     }
 
     @Override

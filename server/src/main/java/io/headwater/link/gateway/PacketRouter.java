@@ -16,8 +16,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
  * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
  * unrouted packets: like packets, with type 4
+ * overload:       version:u8 | 5:u8
  * </pre>
  *
  * <p>An empty list of packets states that packets of that site wait on their way to the sender.
@@ -44,6 +47,7 @@ final class PacketRouter {
   private static final int CAP_USAGE = 2;
   private static final int REPAIR_BACKLOG = 3;
   private static final int UNROUTED_PACKETS = 4;
+  private static final int OVERLOAD = 5;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** The bound of forwarded messages that wait for a decode scheduler. */
@@ -58,6 +62,8 @@ final class PacketRouter {
     void onRepairBacklog(int nodeId, SiteContext site, double partitionCount);
 
     void onInboundBacklog(SiteContext site);
+
+    void onFollowerOverload();
   }
 
   private final PeerNetwork peers;
@@ -183,6 +189,17 @@ final class PacketRouter {
     sendToOtherLeaders(startMessage(PACKETS).writeString(remoteSite).toByteArray());
   }
 
+  /** Tells the other leaders of the {@code hostedPartitions} that this node is overloaded. */
+  void reportOverload(IntPredicate hostedPartitions) {
+    byte[] message = startMessage(OVERLOAD).toByteArray();
+    IntStream.range(0, partitionCount)
+        .filter(hostedPartitions)
+        .map(leaders)
+        .distinct()
+        .filter(nodeId -> nodeId >= 0 && nodeId != peers.getLocalNodeId())
+        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
+  }
+
   private void sendToOtherLeaders(byte[] message) {
     countLeaders().keySet().stream()
         .filter(nodeId -> nodeId != peers.getLocalNodeId())
@@ -229,6 +246,7 @@ final class PacketRouter {
                 ? packets -> packets.forEach(packet -> receiver.onPacket(remoteSite, packet))
                 : packets -> sendToLeaders(remoteSite, packets));
       }
+      case OVERLOAD -> pacingListener.onFollowerOverload();
       default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
     }
   }

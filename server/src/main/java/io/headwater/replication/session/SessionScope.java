@@ -2,6 +2,7 @@ package io.headwater.replication.session;
 
 import io.headwater.partition.scheduling.LeaderScheduler;
 import io.headwater.replication.state.LeaderContext;
+import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
@@ -71,20 +72,27 @@ public final class SessionScope {
     context
         .getScheduler()
         .readInBackground(
-            estimatedBytes, work, result -> runIfOpen(() -> continuation.accept(result)));
+            getExecutor(),
+            estimatedBytes,
+            work,
+            result -> runIfOpen(() -> continuation.accept(result)));
   }
 
   /** Charges {@code byteCount} to the background rate limit, and runs {@code task} in its turn. */
   public void awaitRateLimit(long byteCount, Runnable task) {
-    context
-        .getReplica()
-        .getContext()
-        .backgroundExecutor()
+    getExecutor()
         .submit(
             () -> {
               executeTask(task);
               return byteCount;
             });
+  }
+
+  /** Writes wait for the copies of a promotion, so those keep the whole minimum rate. */
+  private BackgroundExecutor getExecutor() {
+    BackgroundExecutor executor = context.getReplica().getContext().backgroundExecutor();
+    boolean awaitingFork = context.state().epoch != context.state().history.getLastEpoch();
+    return awaitingFork ? executor : executor::submitCatchUp;
   }
 
   private void runIfOpen(Runnable task) {
