@@ -152,6 +152,7 @@ final class RepairSender {
     this.listingMemory = listingMemory;
     this.maxRequestedBytes =
         Math.min(stream.getSinkHeapShareBytes(), window.getScope().getHeapShareBytes());
+    window.setHeapShare(maxRequestedBytes);
     this.stream = stream;
     this.requests = requests;
     this.onProgress = onProgress;

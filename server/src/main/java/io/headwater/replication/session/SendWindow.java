@@ -20,11 +20,16 @@ import org.jspecify.annotations.Nullable;
  * nothing once closed.
  */
 public final class SendWindow {
-  /** Keeps a gigabit link full at 150 ms with a few dozen sessions. */
-  private static final long MAX_STREAM_BYTES = 4 << 20;
+  /**
+   * The range of the unconfirmed bytes at which repairs wait. The minimum keeps a gigabit link full
+   * at 150 ms with a few dozen sessions. Fewer sessions have larger shares of the heap.
+   */
+  private static final long MIN_REPAIR_BYTES = 2 << 20;
 
-  /** Lower, so that the stream has room and waits behind little work at the sink. */
-  private static final long MAX_REPAIR_BYTES = 2 << 20;
+  private static final long MAX_REPAIR_BYTES = 8 << 20;
+
+  /** The room of the stream above that of the repairs. */
+  private static final long EXTRA_STREAM_BYTES = 2 << 20;
 
   /** A packet whose records are smaller needs no {@link SourceMessage.Reserve}. */
   private static final long MIN_RESERVED_BYTES = 384 << 10;
@@ -39,6 +44,7 @@ public final class SendWindow {
   private final HeapBudget.Account repairMemory;
   private final HeapBudget.Account listingMemory;
   private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
+  private long maxRepairBytes = MIN_REPAIR_BYTES;
   private long unconfirmedBytes;
   private long lastSendNanos;
 
@@ -89,8 +95,13 @@ public final class SendWindow {
     return scope;
   }
 
+  /** Widens the window to half of {@code shareBytes}, which the session has at both sites. */
+  public void setHeapShare(long shareBytes) {
+    maxRepairBytes = Math.clamp(shareBytes / 2, MIN_REPAIR_BYTES, MAX_REPAIR_BYTES);
+  }
+
   public boolean hasCapacity(SiteLink.Traffic traffic) {
-    long maxBytes = traffic == SiteLink.Traffic.STREAM ? MAX_STREAM_BYTES : MAX_REPAIR_BYTES;
+    long maxBytes = maxRepairBytes + (traffic == SiteLink.Traffic.STREAM ? EXTRA_STREAM_BYTES : 0);
     return !scope.isClosed()
         && unconfirmedBytes < maxBytes
         && getLink().hasCapacity(context.getReplica().getPartition(), traffic);
