@@ -5,6 +5,7 @@ import io.headwater.link.Statement;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Reply;
 import io.headwater.replication.protocol.SinkMessage;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** At a sink, reads the answer to a {@code VersionRequest}, in the background. */
@@ -36,6 +38,7 @@ final class SinkVersionReader {
   private static final int MAX_ANSWER_SIGNATURE_BYTES = 32 << 10;
 
   private static final int MAX_ANSWER_RECORD_BYTES = 256 << 10;
+  private static final int MAX_PREFETCHED_BYTES = 1 << 20;
 
   /** The version and signatures of each key, and the records that may replace signatures. */
   record Answer(List<SinkKeyVersion> keyVersions, List<Statement> records) {
@@ -65,6 +68,17 @@ final class SinkVersionReader {
 
   Answer readAnswer(PartitionView view, List<Key> keys, BitSet unsignedKeys) {
     List<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys);
+    // Few of these records are cached, so they are read in parallel.
+    Map<Key, @Nullable KeyState> states = new HashMap<>();
+    view.loadStates(
+        IntStream.range(0, keys.size())
+            .filter(
+                index ->
+                    needsRecord(keys.get(index), allMetadata.get(index), unsignedKeys.get(index)))
+            .mapToObj(keys::get)
+            .toList(),
+        states,
+        MAX_PREFETCHED_BYTES);
     var answer = new Answer(new ArrayList<>(keys.size()), new ArrayList<>());
     long signatureBytes = 0;
     long recordBytes = 0;
@@ -76,15 +90,12 @@ final class SinkVersionReader {
         continue;
       }
       Version version = metadata.version();
-      boolean sourceHasRecord =
-          unsignedKeys.get(index)
-              && !version.isAfter(commonPositions.getOrDefault(key.getSlotGroup(), Version.ZERO));
-      byte[] record =
-          sourceHasRecord
-                  || signatureBytes > MAX_ANSWER_SIGNATURE_BYTES
-                  || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES
-              ? null
-              : view.getRecord(key);
+      byte[] record = null;
+      if (signatureBytes <= MAX_ANSWER_SIGNATURE_BYTES
+          && needsRecord(key, metadata, unsignedKeys.get(index))) {
+        KeyState state = states.get(key);
+        record = state != null ? state.record() : view.getRecord(key);
+      }
       byte[] signatures =
           record == null
               ? SinkKeyVersion.NOTHING.signatures()
@@ -101,5 +112,13 @@ final class SinkVersionReader {
       answer.keyVersions.add(new SinkKeyVersion(version, signatures));
     }
     return answer;
+  }
+
+  private boolean needsRecord(Key key, @Nullable KeyMetadata metadata, boolean unsigned) {
+    if (metadata == null || metadata.recordBytes() < MIN_SIGNED_RECORD_BYTES) {
+      return false;
+    }
+    Version commonPosition = commonPositions.getOrDefault(key.getSlotGroup(), Version.ZERO);
+    return !unsigned || metadata.version().isAfter(commonPosition);
   }
 }
