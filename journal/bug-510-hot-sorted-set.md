@@ -24,4 +24,5 @@
   | All | 3,237 | 24; 115 | 0.3 s |
 
 - **Limits.** The first second of an overload is not throttled. The source never waits for a sink: in the last run, the sink applied that one partition at about half its rate, and reported a lag of 14 s.
+  That was a [stall of the sink's pipeline](exact-groups.md#removing-the-cost), since fixed.
 - **Tests.** `FollowerApplyTest`, `ApplyBackpressureTest`. The Raft simulation's machine applies slices of varying length.

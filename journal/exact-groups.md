@@ -83,14 +83,44 @@ bin/headwater bench --sites 2 --rtt-ms 80 --nodes 1 --node-memory 1GiB --set nod
   --warm-up 8s --steady 7s --cut 50s --settle 5s --recovery overflow --no-restarts
 ```
 
-Every answer was right. Only one run, of 0.3.0, met the latency limits. The `default` recovery mode was not measured.
+Every answer was right. Only one run, of 0.3.0, met the latency limits.
 The quick run is limited by the link, so its extra CPU time does not show in the catch-up. A profile at a fifth of that load attributed
-about 3% of a sink's CPU time to undo rows, half of it to reverse deltas; the rest of the 20% is unexplained.
+about 3% of a sink's CPU time to undo rows, half of it to reverse deltas.
+
+## Removing the cost
+
+The `default` mode had regressed too. Three alternating runs of `quick` on an idle machine, in the order of the runs:
+
+| | Catch-up, s | Read p99 of the worst window, ms | Write p99, ms | CPU time of one sink, s |
+|---|---|---|---|---|
+| **Cut of 120 s**: 0.3.0 | 18.2; 16.5; 17.1 | 9.9; 9.0; 9.2 | 12.7; 11.7; 11.9 | |
+| `3750c4b6`, with 1.02 times the link bytes | 19.5; 18.2; 18.6 | 25.7; 9.9; 10.5 | 16.9; 12.4; 13.3 | |
+| **Cut of 45 s**: 0.3.0 | 8.5; 8.1; 9.3 | 9.0; 7.6; 10.8 | 18; 15; 19 | 39; 38; 44 |
+| `e244f9d9`: the first and the last change below | 11.8; 10.3; 10.1 | 14.2; 19.2; 11.0 | 25; 31; 20 | 69; 61; 60 |
+| All changes, store format 3 and the [new controller](catch-up-control.md); one run | 8.0 | 10.8 | 20 | 44 |
+
+The windows of 14.2 and 19.2 ms had 12 and 16 s of steal time. Profiles of a sink of three nodes, beside 0.3.0 on a busy host, gave these CPU seconds per catch-up:
+
+| Cause | Change | 0.3.0 | Before | After |
+|---|---|--:|--:|--:|
+| Each undo row searched for its reverse delta | The forward edits are inverted, and composed with the row's patch | 0.5 | 2.5 | 0.4 |
+| Each delete read its record and copied it into an undo row, which doubled the stored bytes. Cells are checkpoints and garbage collection. | The session holds deletes in memory, subtracts their hashes at the comparison, and writes them with the publication | 0.8 to 1.7 | 5.0 | 1.9 |
+| A packet without changes waited until all entries were applied | It joins the pipeline if changes follow it | | | |
+
+Wrong guess: the reverse deltas were the main cost. Removing them left most of the regression; the deletes' cost was spread over the log, the heap and the flushes.
+What remains is mostly compiler time for the added code, 14 against 10 s, which a process pays once. The uncached read p99 was 18 ms in one run, against 56 before and 16 with 0.3.0.
+
+The stalled pipeline also explains why a sink applied a hot sorted set at half the source's rate: each of its packets follows a `Reserve`, so one entry was in flight, against four at the source.
+Larger entries were the first guess, and changed nothing for a record of 300 KB. `HotRecordStreamTest` had a lag of 6 s, and now has under 1 s.
+
+**The live writes of `FullsyncCostTest`** had not regressed; its limit of 1 s had held by chance. On 50 KB/s, the window overshoots to 2.7 times the capacity in the first second,
+the node's queue is sized by that rate, and each partition adds one chunk to it. The slowest write took 0.80 to 1.13 s in 16 seeds. With chunks of at least 2 instead of 4 KiB it takes 0.71 to 1.01 s;
+1 KiB gained nothing more. The test has its limit of 1 s again, with little margin.
 
 ## What went wrong
 
 - **Reads waited for a publication.** A leader sent every read of a group whose publication was unapplied to the partition's thread. That is the suspected
-  cause of the uncached read p99, which rose only in the last 20 s. Since `a9afcdf5` the leader reads such a group without waiting. The run was not repeated.
+  cause of the uncached read p99, which rose only in the last 20 s. Since `a9afcdf5` the leader reads such a group without waiting.
 - **A hot large key could keep a repair from ending.** Every change of a sorted set of 300 KB encoded its growing reverse delta again, and the repair stalled at about 370 writes/s.
   A record above 8 KiB is now kept whole from its second change on. In one run at about 390 writes/s, the repair then ended within 12 s.
 - **Live writes of unrepaired groups are no longer readable,** by design. Tests of the stream's delay therefore read the sink's store.

@@ -22,7 +22,7 @@ final class AdaptiveRateLimiter {
   private static final Factors SATURATED_FACTORS = new Factors(1.1, 0.7, 0.5);
 
   /** Requests are very slow above this multiple of the latency at which they are slow. */
-  private static final double VERY_SLOW_MULTIPLE = 1.5;
+  private static final double VERY_SLOW_MULTIPLE = 1.25;
 
   /** On saturated resources, a catch-up keeps only this share of the minimum rate. */
   private static final double SATURATED_SHARE = 0.125;

@@ -27,6 +27,12 @@ public final class QueueBuffer {
   /** A shorter backlog is sent like new changes. */
   private static final long MIN_REPLAY_CHANGES = 1024;
 
+  /**
+   * Encoding a change costs a third of the CPU time that a sink needs to apply it, which the size
+   * of its row does not reflect (journal/catch-up-control.md).
+   */
+  private static final long THROTTLED_BYTES_PER_CHANGE = 192;
+
   private final LeaderContext context;
   private final SessionScope scope;
   private final HeapBudget.Account memory;
@@ -105,8 +111,8 @@ public final class QueueBuffer {
     if (!isReplaying() || backlogChanges >= minBacklogChanges) {
       return false;
     }
+    unchargedBytes += rowBytes + (minBacklogChanges - backlogChanges) * THROTTLED_BYTES_PER_CHANGE;
     minBacklogChanges = backlogChanges;
-    unchargedBytes += rowBytes;
     return true;
   }
 
