@@ -326,12 +326,32 @@ public final class PromotionQuorum {
                 .anyMatch(site -> membership.isMember(site) && !partitionAnswers.containsKey(site));
     if (lacksMajority
         || lacksRequiredSite
+        || (!kind.isForced() && kind != Kind.RESTORE && mayHaveMissedAddition())
         || (selection != null && selection.cause() == DonorSelection.Cause.MEMBERS_MISSING)) {
       return new Refusal(describeMissingSites(partition, kind), /* lacksSites= */ true);
     }
     return selection == null
         ? null
         : new Refusal(describeSelection(partition, selection), /* lacksSites= */ false);
+  }
+
+  /**
+   * Returns whether a silent member may not know that the candidate has become the third one. It
+   * could then be promoted alone. The site that has added the candidate knows.
+   */
+  private boolean mayHaveMissedAddition() {
+    SiteMember member = membership.findSite(candidate);
+    if (member == null
+        || membership.isConfirmedMember(candidate)
+        || membership.listMembers().size() != 3) {
+      return false;
+    }
+    EpochRecord addition = own.report().epochs().findRecord(member.changeRevision().epoch());
+    return membership.listMembers().stream()
+        .anyMatch(
+            site ->
+                !answers.containsKey(site)
+                    && (addition == null || !addition.sourceSite().equals(site)));
   }
 
   /** With two sites, no other sink can have served more than the candidate. */

@@ -256,6 +256,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
           WaitCause.Command.SINK_ADD_FORCE);
     }
     if (report.isVoter()
+        && !report.hasLearner()
         && report.partitions().exactEpoch() == document.epoch()
         && !document.membership().isConfirmedMember(report.site())) {
       return new WaitCause(

@@ -204,22 +204,27 @@ public final class DonorSelection {
 
   /**
    * A source has everything that its sinks have shown. So with one missing member, either it is the
-   * source, or the source covers it. With more, the source of every epoch that may continue a fork
-   * must answer.
+   * source, or the source covers it, unless that one was removed. With more, the source of every
+   * epoch that may continue a fork must answer.
    */
   private @Nullable Refusal findMissingMembers(SlotGroupMap<HistoryPosition> forks) {
     List<String> missing = request.members().stream().filter(site -> !isVoter(site)).toList();
-    if (missing.size() <= 1) {
+    if (missing.isEmpty()) {
       return null;
     }
     long firstEpoch = forks.listValues().mapToLong(HistoryPosition::getEpoch).min().orElseThrow();
     History known = LossWindows.addKnownEpochs(history, request.knownEpochs());
-    boolean sourcesAnswered =
+    List<Long> epochs =
         LongStream.concat(
                 known.branches().stream().mapToLong(History.Branch::epoch),
                 known.periods().stream().mapToLong(SourcePeriod::epoch))
             .filter(epoch -> epoch >= firstEpoch && epoch != request.epoch())
-            .allMatch(epoch -> isVoter(known.findSourceSite(epoch)));
+            .boxed()
+            .toList();
+    boolean sourcesAnswered =
+        missing.size() == 1
+            ? !followsRemovedSource(known, epochs, missing.getFirst())
+            : epochs.stream().allMatch(epoch -> isVoter(known.findSourceSite(epoch)));
     return sourcesAnswered
         ? null
         : new Refusal(
@@ -227,6 +232,21 @@ public final class DonorSelection {
             null,
             "%s have not answered with their data, and one of them may have shown later writes"
                 .formatted(String.join(" and ", missing)));
+  }
+
+  /**
+   * Returns whether {@code site} has become the source after a removed one, within {@code epochs}.
+   * An epoch without a majority, such as a drill, counts only through its ratification.
+   */
+  private boolean followsRemovedSource(History known, List<Long> epochs, String site) {
+    long ownEpoch =
+        epochs.stream()
+            .filter(epoch -> site.equals(known.findSourceSite(epoch)))
+            .reduce(Epochs.NONE, Math::max);
+    return epochs.stream()
+        .filter(epoch -> epoch < ownEpoch && Epochs.hasMajorityLevel(epoch))
+        .map(known::findSourceSite)
+        .anyMatch(source -> source != null && !request.members().contains(source));
   }
 
   private @Nullable Refusal findContradictedSink(SlotGroupMap<HistoryPosition> forks) {

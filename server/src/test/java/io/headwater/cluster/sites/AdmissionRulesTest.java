@@ -10,6 +10,7 @@ import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.TestDocuments;
 import io.headwater.cluster.model.VoterState;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.model.WaitCause.Command;
 import io.headwater.record.Epochs;
 import java.util.List;
@@ -64,6 +65,28 @@ final class AdmissionRulesTest {
             createRules(forced, Map.of("b", createVoter(forced))).findRefusal().requiredCommand())
         .isEqualTo(Command.SINK_RESET);
     assertThat(createRules(approved, Map.of("b", createVoter(forced))).findRefusal()).isNull();
+  }
+
+  @Test
+  void sourceShowsTheCommandThatALearnerPartitionOfAJoiningSiteNeeds() {
+    SiteMetadata joining =
+        settled.withMembership(settled.membership().changeState("c", State.JOINING));
+    var cause = new WaitCause("c is a learner", Command.SINK_RESET);
+    long epoch = joining.epoch();
+    var partitions =
+        new PartitionSummary(
+            epoch, epoch, epoch, Epochs.NONE, /* hasLearner= */ true, false, false, false, null);
+    var report =
+        new SiteReport(
+            "c",
+            FORMER_INCARNATION,
+            joining.epochs(),
+            joining.membership(),
+            VoterState.create(/* voter= */ true).withWaitCause(cause),
+            List.of(),
+            partitions);
+
+    assertThat(SourceRules.findWaitCause(joining, report)).isEqualTo(cause);
   }
 
   @Test

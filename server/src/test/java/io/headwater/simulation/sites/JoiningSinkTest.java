@@ -2,10 +2,12 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.ReplicationStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site C is added while site B, which may be promoted alone, cannot learn of that. */
 final class JoiningSinkTest {
@@ -20,6 +22,41 @@ final class JoiningSinkTest {
   private final ScriptedSites sites = ScriptedSites.startSites(1);
   private final KeyHistory key = sites.getKey(0);
   private final int firstWrite = sites.replicateWrite(sites.siteA, key, sites.siteB, sites.siteC);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotPromotedWhileTheOtherOfTwoMembersCanBePromotedAlone(boolean switchover) {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(8);
+    addSinkDuringCut(/* force= */ false);
+    sites.runForSeconds(8);
+    Operator operator = sites.deployment.operator;
+
+    String refusal =
+        sites.requireRefusal(
+            switchover
+                ? operator.switchSource(sites.siteA, sites.siteC)
+                : operator.promoteSite(sites.siteC, 0));
+
+    assertThat(refusal).contains(switchover ? "waits for its admission" : "site-b does not answer");
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+    sites.switchSource(sites.siteA, sites.siteC);
+  }
+
+  @Test
+  void lastSinkNeedsForceWhileItLacksWritesOfARemovedSource() {
+    sites.dropMessages(sites.siteC, SourceMessage.class);
+    sites.replicateWrite(sites.siteA, key, sites.siteB);
+    sites.switchSource(sites.siteA, sites.siteB);
+    sites.runForSeconds(3);
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ false);
+    sites.isolateAllSites();
+    sites.runForSeconds(5);
+
+    assertThat(sites.requireRefusedPromotion(sites.siteC))
+        .contains("site-b does not answer", "--force");
+  }
 
   @ParameterizedTest
   @EnumSource

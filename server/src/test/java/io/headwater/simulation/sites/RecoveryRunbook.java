@@ -217,19 +217,28 @@ final class RecoveryRunbook {
     }
     for (Site candidate : candidates) {
       String refusal = refusals.get(candidate);
-      if (refusal.contains("lost-writes discard")) {
-        var _ = operator.awaitResult(operator.discardLostWrites(candidate, /* partial= */ true));
+      if (discardIfRequested(candidate, refusal)) {
         return;
       }
       // A source on older disks takes itself for the source, so only force promotes it again.
       if (refusal.contains("--force") || candidate.rollbackNanos >= 0) {
         requireCause(mayLackVoters(), "promote --force", refusal);
         int aboveEpoch = refusal.contains("--above-epoch") ? history.getHighestEpochNumber() : 0;
-        if (findRefusal(operator.forcePromotion(candidate, aboveEpoch)) == null) {
+        String forcedRefusal = findRefusal(operator.forcePromotion(candidate, aboveEpoch));
+        if (forcedRefusal == null || discardIfRequested(candidate, forcedRefusal)) {
           return;
         }
       }
     }
+  }
+
+  /** Returns whether {@code refusal} has asked for {@code lost-writes discard}. */
+  private boolean discardIfRequested(Site site, String refusal) {
+    boolean requested = refusal.contains("lost-writes discard");
+    if (requested) {
+      var _ = operator.awaitResult(operator.discardLostWrites(site, /* partial= */ true));
+    }
+    return requested;
   }
 
   /** Returns null if {@code command} succeeds. */
