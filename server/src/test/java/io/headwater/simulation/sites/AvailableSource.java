@@ -32,6 +32,7 @@ final class AvailableSource {
     if (!log.isSource()
         || (log.site.rollbackNanos >= 0 && !log.state.isServing())
         || log.site.activeFaultCount > 0
+        || deployment.operator.mayDrainSource()
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())
             < RECOVERY_NANOS

@@ -122,12 +122,18 @@ final class LagNeverUnderstated {
             .allMatch(write -> write == null || write.acknowledgedNanos < sink.dataLossNanos);
   }
 
-  /** A sink on older disks may have promised the epoch of {@code write}, and forgotten that. */
+  /**
+   * A sink on older disks may have promised the epoch of {@code write}, and forgotten that. So may
+   * the source that the sink has followed last.
+   */
   private static boolean mayHaveForgottenEpoch(
       PartitionHistory partition, Site sink, SourceWrite write) {
     long epoch = write.version.epoch();
-    return partition.epochs.get(epoch).forkNanos <= sink.rollbackNanos
-        && partition.logs.get(sink.index).position.epoch() < epoch;
+    long followedEpoch = partition.logs.get(sink.index).position.epoch();
+    EpochHistory followed = partition.epochs.get(followedEpoch);
+    long rollbackNanos =
+        Math.max(sink.rollbackNanos, followed == null ? -1 : followed.source.site.rollbackNanos);
+    return partition.epochs.get(epoch).forkNanos <= rollbackNanos && followedEpoch < epoch;
   }
 
   /** {@code report} is null if {@code sink} reports on itself. */

@@ -40,7 +40,8 @@ final class NoReplacedValueReturns {
         answers.reflectedWrites.contains(payload) && !payload.equals(answers.shownPayload);
     if (superseded
         && !payload.equals(answers.lastWrite.findPayloadWrite())
-        && !Arrays.equals(served.record, answers.lastWrite.record)) {
+        && !Arrays.equals(served.record, answers.lastWrite.record)
+        && !equalsHiddenSuccessor(timeline, served, answers.lastWrite)) {
       runLog.reportViolation(
           NoReplacedValueReturns.class,
           "%s went from %s back to the replaced %s".formatted(log, answers.lastWrite, served));
@@ -53,6 +54,17 @@ final class NoReplacedValueReturns {
         write = write.parent;
       }
     }
+  }
+
+  /**
+   * Returns whether {@code served} is an absence that has replaced a later delete of {@code
+   * lastWrite}, which the site held while it served nothing.
+   */
+  private static boolean equalsHiddenSuccessor(
+      KeyHistory.Timeline timeline, SourceWrite served, SourceWrite lastWrite) {
+    return served.record == null
+        && timeline.abandonedWrites.stream()
+            .anyMatch(held -> held.record == null && held.reflectsWrite(lastWrite));
   }
 
   void forgetAnswers(KeyHistory.Timeline timeline) {

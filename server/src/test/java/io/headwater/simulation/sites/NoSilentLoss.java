@@ -65,7 +65,8 @@ final class NoSilentLoss {
       KeyHistory key = history.getKey(new Key(row.key()));
       if (row.record() != null
           && key.getTimeline(site).abandonedWrites.stream()
-              .noneMatch(abandoned -> hasRecordOrSuccessor(abandoned, row.record()))) {
+              .noneMatch(abandoned -> hasRecordOrSuccessor(abandoned, row.record()))
+          && !mayLookReassigned(history.getLog(site, key.partition), key, row.record())) {
         history.log.reportViolation(
             NoSilentLoss.class,
             "%s lists %s of %s, which it has not lost"
@@ -87,18 +88,31 @@ final class NoSilentLoss {
     }
   }
 
+  /** A source on older disks cannot confirm a write that it has sent after their copy was taken. */
+  private static boolean mayLookReassigned(PartitionLog log, KeyHistory key, byte[] record) {
+    return key.writes.stream()
+        .anyMatch(
+            write ->
+                Arrays.equals(write.record, record)
+                    && write.precedesRollback()
+                    && write.isReceivedBy(log));
+  }
+
   /** One batch can hold further writes of the old branch, and then the divergence. */
   private static boolean hasRecordOrSuccessor(SourceWrite write, byte[] record) {
     return write.key.writes.stream()
         .anyMatch(listed -> Arrays.equals(listed.record, record) && listed.reflectsWrite(write));
   }
 
-  /** An apply needs no new write if the source has the record already. */
+  /**
+   * An apply needs no new write if the source has the record already, or the write itself again.
+   */
   private boolean mayBeResolved(DroppedWrite dropped) {
     SourceWrite write = dropped.write;
     return dropped.site.discardPeriod.mayHaveActedSince(dropped.droppedNanos)
         || (dropped.site.applyPeriod.mayHaveActedSince(dropped.droppedNanos)
             && (write.record == null
+                || write.key.getTimeline(dropped.site).getCurrentWrite().reflectsWrite(write)
                 || write.key.writes.stream()
                     .filter(other -> !other.reflectsWrite(write))
                     .anyMatch(other -> hasRecordOrSuccessor(write, other.record))));

@@ -15,7 +15,9 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.sites.EndedCommandNeverActs.Action;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,11 +34,17 @@ final class Operator {
   /** A source that has a promotion's request waits 3 s for the sink to stream before it drains. */
   private static final Duration DRAIN_START_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A promotion probes for up to 3 s, and then asks for the drain for up to 15 s. */
+  private static final Duration MAX_DRAIN_DELAY = Duration.ofSeconds(18);
+
   final EndedCommandNeverActs endedCommands;
   private final Deployment deployment;
 
   /** For each command, whether it has ended. */
   private final List<BooleanSupplier> commands = new ArrayList<>();
+
+  /** The {@code promote} commands, each with the time after which it drains no source. */
+  private final Map<CompletableFuture<?>, Long> drainDeadlinesNanos = new HashMap<>();
 
   private long lastTakeoverNanos;
   private boolean sourceCreated;
@@ -53,6 +61,15 @@ final class Operator {
   /** Returns the time until which a promotion or a switchover may have held writes back. */
   long getLastTakeoverNanos() {
     return lastTakeoverNanos;
+  }
+
+  /** Returns whether a {@code promote} is running, which may drain the source at any moment. */
+  boolean mayDrainSource() {
+    long nowNanos = deployment.simulator.getNanoTime();
+    drainDeadlinesNanos
+        .entrySet()
+        .removeIf(entry -> entry.getKey().isDone() || nowNanos > entry.getValue());
+    return !drainDeadlinesNanos.isEmpty();
   }
 
   /** Returns whether a change of source may have been interrupted. */
@@ -198,10 +215,12 @@ final class Operator {
   private CompletableFuture<PromotionReport> submitPromotion(
       Site site, Function<SiteOperations, CompletableFuture<PromotionReport>> command) {
     SiteNode node = site.pickActiveNode(deployment.random);
-    return trackPromotion(
-        site,
+    CompletableFuture<PromotionReport> promotion =
         submitCommand(
-            node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT));
+            node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT);
+    drainDeadlinesNanos.put(
+        promotion, deployment.simulator.getNanoTime() + MAX_DRAIN_DELAY.toNanos());
+    return trackPromotion(site, promotion);
   }
 
   /** Passes the report of {@code promotion}, a command at {@code site}, to the checkers. */

@@ -12,7 +12,9 @@ final class PromotionKeepsShownWrites {
   private PromotionKeepsShownWrites() {}
 
   static void checkFork(CommitHistory history, PartitionHistory partition, EpochHistory promoted) {
-    if (history.quorumOverridden) {
+    // A removed site is not told so. If it knows of two members, it is promoted alone.
+    if (history.quorumOverridden
+        || (promoted.source.site.removalRequested && !Epochs.hasMajorityLevel(promoted.epoch))) {
       return;
     }
     history.log.countEvent("unforced forks checked");
