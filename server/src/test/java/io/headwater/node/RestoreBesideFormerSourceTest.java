@@ -288,6 +288,7 @@ class RestoreBesideFormerSourceTest {
     assertThat(sites.readKeys("b", keys.getFirst())).as("the sink is loading").isEmpty();
 
     sites.restoreSource("a", backup);
+    sites.admitLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     for (String key : keys) {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.operations.PromotionOptions;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Key;
@@ -110,7 +109,7 @@ class RestoreBesideGapTest {
     assertThat(sites.readKeys("b", "old")).as("the sink is loading").isEmpty();
 
     sites.restoreSource("a", backup);
-    admitEmptiedSink("a", "b");
+    sites.admitLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(listPublishedKeys("b")).isEqualTo(receivedKeys);
@@ -147,7 +146,7 @@ class RestoreBesideGapTest {
     }
     sites.deployment.startNode("a-1");
     sites.promoteRestoredSite("b");
-    admitEmptiedSink("b", "a");
+    sites.admitLearner("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(condition.equals("ignored") ? sites.listLostKeys("a") : listPublishedKeys("b"))
@@ -180,7 +179,7 @@ class RestoreBesideGapTest {
 
     sites.restoreSource("a", backup, "b");
     sites.deployment.startNode("b-1");
-    admitEmptiedSink("a", "b");
+    sites.admitLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(listPublishedKeys("b")).isEqualTo(KEYS);
@@ -203,7 +202,7 @@ class RestoreBesideGapTest {
 
     sites.loadBackup("b", seed, /* asSource= */ false);
     sites.setSinkPaused("a", "b", false);
-    admitEmptiedSink("a", "b");
+    sites.admitLearner("a", "b");
     sites.waitUntilStreaming("a");
 
     assertThat(sites.readKeys("a", "key")).containsExactly("restored");
@@ -228,7 +227,7 @@ class RestoreBesideGapTest {
     crashSourceWhen("b", () -> hasStream("a", "b"));
 
     sites.restoreSource("b", backup);
-    admitEmptiedSink("b", "a");
+    sites.admitLearner("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("b", "key")).containsExactly("kept");
@@ -257,7 +256,7 @@ class RestoreBesideGapTest {
     crashSourceWhen("b", () -> hasStream("a", "b"));
 
     sites.restoreSource("b", backup);
-    admitEmptiedSink("b", "a");
+    sites.admitLearner("b", "a");
     sites.waitUntilStreaming("b");
 
     assertThat(sites.readKeys("a", "{t}updated", "{t}kept", "{t}unchanged"))
@@ -591,23 +590,6 @@ class RestoreBesideGapTest {
     sites.deployment.hosts.get("b-1").process.stopBackgroundTasks();
     sites.deployment.network.healAll();
     crashSourceWhen("b", () -> hasStream("c", "b"));
-  }
-
-  /** The restored source cannot know what {@code sink} has served on its former disks. */
-  private void admitEmptiedSink(String source, String sink) {
-    sites.runForSeconds(60);
-    var operations = sites.deployment.getOperations(TakeoverScript.getNode(source));
-    assertThat(
-            sites
-                .deployment
-                .awaitResult(operations.getStatus())
-                .sinks()
-                .getFirst()
-                .waiting()
-                .requiredCommand())
-        .isEqualTo(WaitCause.Command.SINK_RESET);
-    sites.deployment.awaitResult(
-        operations.resetSink(sink, /* confirmed= */ true, /* force= */ false));
   }
 
   private void startTwoSites(String settings) {

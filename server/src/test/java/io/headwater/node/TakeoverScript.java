@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.operations.DataOperations;
 import io.headwater.cluster.operations.LostWriteOperations;
 import io.headwater.cluster.operations.PromotionOptions;
@@ -349,5 +350,16 @@ final class TakeoverScript {
 
   static String getNode(String site) {
     return site + "-1";
+  }
+
+  /**
+   * Resets the only {@code sink}: a restored source cannot know what it has served on other disks.
+   */
+  void admitLearner(String source, String sink) {
+    runForSeconds(60);
+    var operations = deployment.getOperations(getNode(source));
+    WaitCause cause = deployment.awaitResult(operations.getStatus()).sinks().getFirst().waiting();
+    assertThat(cause.requiredCommand()).isEqualTo(WaitCause.Command.SINK_RESET);
+    deployment.awaitResult(operations.resetSink(sink, /* confirmed= */ true, /* force= */ false));
   }
 }

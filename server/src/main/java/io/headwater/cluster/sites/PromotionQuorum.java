@@ -257,6 +257,13 @@ public final class PromotionQuorum {
               .formatted(candidate),
           /* lacksSites= */ false);
     }
+    String uninformedSite = kind == Kind.RESTORE || !hasMajority() ? null : findUninformedSite();
+    if (uninformedSite != null) {
+      return new Refusal(
+          "%s does not answer, and may not know that %s was added, so it can still be promoted alone. Bring it back and repeat the command, or run `sink remove %1$s --force` at the source"
+              .formatted(uninformedSite, candidate),
+          /* lacksSites= */ true);
+    }
     PromotionRequest request = createRequest(epoch, kind);
     for (int partition : partitions) {
       Refusal refusal = findRefusal(partition, request, kind, requiredSites);
@@ -326,7 +333,6 @@ public final class PromotionQuorum {
                 .anyMatch(site -> membership.isMember(site) && !partitionAnswers.containsKey(site));
     if (lacksMajority
         || lacksRequiredSite
-        || (!kind.isForced() && kind != Kind.RESTORE && mayHaveMissedAddition())
         || (selection != null && selection.cause() == DonorSelection.Cause.MEMBERS_MISSING)) {
       return new Refusal(describeMissingSites(partition, kind), /* lacksSites= */ true);
     }
@@ -336,22 +342,23 @@ public final class PromotionQuorum {
   }
 
   /**
-   * Returns whether a silent member may not know that the candidate has become the third one. It
-   * could then be promoted alone. The site that has added the candidate knows.
+   * Returns a silent member that may not know that the candidate has become the third one, or null.
+   * The site that has added the candidate knows.
    */
-  private boolean mayHaveMissedAddition() {
+  private @Nullable String findUninformedSite() {
     SiteMember member = membership.findSite(candidate);
     if (member == null
+        || !membership.isMember(candidate)
         || membership.isConfirmedMember(candidate)
         || membership.listMembers().size() != 3) {
-      return false;
+      return null;
     }
     EpochRecord addition = own.report().epochs().findRecord(member.changeRevision().epoch());
     return membership.listMembers().stream()
-        .anyMatch(
-            site ->
-                !answers.containsKey(site)
-                    && (addition == null || !addition.sourceSite().equals(site)));
+        .filter(site -> !answers.containsKey(site))
+        .filter(site -> addition == null || !addition.sourceSite().equals(site))
+        .findFirst()
+        .orElse(null);
   }
 
   /** With two sites, no other sink can have served more than the candidate. */

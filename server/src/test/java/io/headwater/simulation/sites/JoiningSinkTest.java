@@ -45,6 +45,22 @@ final class JoiningSinkTest {
   }
 
   @Test
+  void isNotPromotedByForceWithAMajorityThatLacksTheOtherOfTwoMembers() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(8);
+    addSinkDuringCut(/* force= */ false);
+
+    String refusal = sites.requireRefusal(sites.deployment.operator.forcePromotion(sites.siteC, 0));
+
+    assertThat(refusal)
+        .contains("site-b does not answer", "`sink remove site-b --force`")
+        .doesNotContain("promote --force");
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.runForSeconds(5);
+    sites.switchSource(sites.siteA, sites.siteC);
+  }
+
+  @Test
   void lastSinkNeedsForceWhileItLacksWritesOfARemovedSource() {
     sites.dropMessages(sites.siteC, SourceMessage.class);
     sites.replicateWrite(sites.siteA, key, sites.siteB);
