@@ -12,9 +12,7 @@ final class PromotionKeepsShownWrites {
   private PromotionKeepsShownWrites() {}
 
   static void checkFork(CommitHistory history, PartitionHistory partition, EpochHistory promoted) {
-    // A removed site is not told so. If it knows of two members, it is promoted alone.
-    if (history.quorumOverridden
-        || (promoted.source.site.removalRequested && !Epochs.hasMajorityLevel(promoted.epoch))) {
+    if (history.quorumOverridden || isSeparateSource(partition, promoted)) {
       return;
     }
     history.log.countEvent("unforced forks checked");
@@ -40,6 +38,19 @@ final class PromotionKeepsShownWrites {
         }
       }
     }
+  }
+
+  /**
+   * A removed site is not told so. If it knows of two members, it is promoted alone. That ends once
+   * it has received a write that follows its {@code sink add}.
+   */
+  private static boolean isSeparateSource(PartitionHistory partition, EpochHistory promoted) {
+    Site site = promoted.source.site;
+    return site.removalRequested
+        && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
+        && partition.keys.stream()
+            .allMatch(
+                key -> precedesAddition(promoted.findTakeover().findInheritedWrite(key), site));
   }
 
   private static boolean precedesAddition(SourceWrite write, Site sink) {
