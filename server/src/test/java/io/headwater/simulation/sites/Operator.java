@@ -15,9 +15,7 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.sites.EndedCommandNeverActs.Action;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,7 +27,7 @@ import java.util.stream.IntStream;
 /** Runs operator commands on random nodes, and passes their reports to the checkers. */
 final class Operator {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   /** A source that has a promotion's request waits 3 s for the sink to stream before it drains. */
   private static final Duration DRAIN_START_TIMEOUT = Duration.ofSeconds(5);
@@ -43,8 +41,8 @@ final class Operator {
   /** For each command, whether it has ended. */
   private final List<BooleanSupplier> commands = new ArrayList<>();
 
-  /** The {@code promote} commands, each with the time after which it drains no source. */
-  private final Map<CompletableFuture<?>, Long> drainDeadlinesNanos = new HashMap<>();
+  /** For each {@code promote}, whether it can no longer drain a source. */
+  private final List<BooleanSupplier> promotions = new ArrayList<>();
 
   private long lastTakeoverNanos;
   private boolean sourceCreated;
@@ -65,11 +63,8 @@ final class Operator {
 
   /** Returns whether a {@code promote} is running, which may drain the source at any moment. */
   boolean mayDrainSource() {
-    long nowNanos = deployment.simulator.getNanoTime();
-    drainDeadlinesNanos
-        .entrySet()
-        .removeIf(entry -> entry.getKey().isDone() || nowNanos > entry.getValue());
-    return !drainDeadlinesNanos.isEmpty();
+    promotions.removeIf(BooleanSupplier::getAsBoolean);
+    return !promotions.isEmpty();
   }
 
   /** Returns whether a change of source may have been interrupted. */
@@ -218,8 +213,8 @@ final class Operator {
     CompletableFuture<PromotionReport> promotion =
         submitCommand(
             node, recordAction(node, Action.PROMOTE, site.name, command), DRAIN_START_TIMEOUT);
-    drainDeadlinesNanos.put(
-        promotion, deployment.simulator.getNanoTime() + MAX_DRAIN_DELAY.toNanos());
+    long deadlineNanos = deployment.simulator.getNanoTime() + MAX_DRAIN_DELAY.toNanos();
+    promotions.add(() -> promotion.isDone() || deployment.simulator.getNanoTime() > deadlineNanos);
     return trackPromotion(site, promotion);
   }
 

@@ -243,7 +243,11 @@ final class RecoveryRunbook {
 
   /** Returns null if {@code command} succeeds. */
   private String findRefusal(CompletableFuture<?> command) {
-    if (operator.awaitResult(command).isPresent()) {
+    // A removed node can exit before it replies. No command is running then.
+    boolean _ =
+        deployment.tryRunUntil(
+            () -> command.isDone() || operator.isIdle(), Operator.COMMAND_TIMEOUT);
+    if (command.isDone() && !command.isCompletedExceptionally()) {
       return null;
     }
     return command.isDone() ? String.valueOf(command.exceptionNow().getMessage()) : "no reply";
