@@ -44,6 +44,11 @@ public interface Engine extends EngineView {
     return 0;
   }
 
+  /** Returns an upper bound of the temporary disk space that {@link #requestCompaction} needs. */
+  default long getCompactionSpaceBytes() {
+    return 0;
+  }
+
   /** Frees the space of the overwritten and deleted rows, in the background. */
   default void requestCompaction() {}
 

@@ -117,8 +117,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     long byteCount = deletedBytes.get();
     long fileBytes = engine.getFileBytes();
     boolean due = !spaceReclaimed || byteCount > fileBytes / MAX_REWRITTEN_BYTES_PER_DELETED_BYTE;
-    // A compaction writes the remaining rows before it deletes the old files.
-    if (due && fileBytes - byteCount < freeBytes) {
+    // A job writes its remaining rows before it deletes its old files.
+    if (due && Math.min(fileBytes - byteCount, engine.getCompactionSpaceBytes()) < freeBytes) {
       spaceReclaimed = true;
       deletedBytes.addAndGet(-byteCount);
       flush(engine::requestCompaction);

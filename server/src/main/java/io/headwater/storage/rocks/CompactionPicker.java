@@ -26,8 +26,8 @@ final class CompactionPicker {
    *
    * @param pressure see {@link CompactionBacklog#pressure}
    */
-  record Plan(List<CompactionJob> jobs, double pressure) {
-    static final Plan EMPTY = new Plan(List.of(), 0);
+  record Plan(List<CompactionJob> jobs, double pressure, long level0Bytes, long maxGroupBytes) {
+    static final Plan EMPTY = new Plan(List.of(), 0, 0, 0);
   }
 
   /** The sorted runs of one scope, from newest to oldest. */
@@ -60,8 +60,8 @@ final class CompactionPicker {
   /** Once level 1 is in use, all levels above this one are emptied. */
   private static final int RESET_LEVEL = LEVEL_COUNT / 2;
 
-  /** A requested job frees space on a full disk, which refuses writes anyway. */
-  static final double REQUESTED_PRIORITY = 10;
+  /** A request means that disk space is low, so its jobs must not take all threads. */
+  private static final double REQUESTED_PRIORITY = CompactionScheduler.ROUTINE_PRIORITY;
 
   private static final long MIN_DELETIONS_PER_FILE = 100;
 
@@ -116,7 +116,12 @@ final class CompactionPicker {
       addGroupJob(jobs, stack, topLevel == 1 && (resetsLevel1 || stack.getLevel(0) > 1));
       pressure = Math.max(pressure, computeGroupPressure(stack));
     }
-    return new Plan(jobs, pressure);
+    long maxGroupBytes =
+        groupStacks.stream()
+            .mapToLong(stack -> TableFile.sumBytes(stack.listFiles(stack.runs.size())))
+            .max()
+            .orElse(0);
+    return new Plan(jobs, pressure, TableFile.sumBytes(level0Files), maxGroupBytes);
   }
 
   private void addLevel0Job(List<CompactionJob> jobs) {
@@ -166,7 +171,7 @@ final class CompactionPicker {
       List<TableFile> inputs, int outputLevel, boolean bottommost) {
     boolean full = inputs.size() == level0Files.size() && (outputLevel > 0 || bottommost);
     double priority =
-        isRequested.test(Scope.LEVEL_0) ? REQUESTED_PRIORITY : computeLevel0Pressure();
+        Math.max(computeLevel0Pressure(), isRequested.test(Scope.LEVEL_0) ? REQUESTED_PRIORITY : 0);
     return new CompactionJob(Scope.LEVEL_0, inputs, outputLevel, full, bottommost, priority);
   }
 
@@ -176,7 +181,7 @@ final class CompactionPicker {
     int runCount = 0;
     if (isRequested.test(stack.scope)) {
       runCount = runSizes.length;
-      priority = REQUESTED_PRIORITY;
+      priority = Math.max(priority, REQUESTED_PRIORITY);
     } else if (exceedsSpaceRatio(runSizes, stack.scope)
         || isSparse(stack.listFiles(runSizes.length))) {
       runCount = runSizes.length;

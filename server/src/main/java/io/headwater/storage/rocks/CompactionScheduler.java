@@ -22,7 +22,7 @@ final class CompactionScheduler {
   }
 
   /** The priority of a job that has just become due. A backlog adds threads from here on. */
-  private static final double ROUTINE_PRIORITY = 0.5;
+  static final double ROUTINE_PRIORITY = 0.5;
 
   /** All threads work before {@link WriteThrottle} starts, which is at 1. */
   private static final double URGENT_PRIORITY = 0.8;

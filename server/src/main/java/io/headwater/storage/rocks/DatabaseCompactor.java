@@ -45,6 +45,7 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   private boolean stateRunning;
   private @Nullable FamilyJob nextJob;
   private volatile double nextPriority = NO_JOB;
+  private volatile long requestSpaceBytes = Long.MAX_VALUE;
   private volatile boolean hasStartedRequest;
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException failure;
@@ -76,7 +77,17 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   CompactionBacklog measureBacklog() {
     checkFiles();
     CompactionBacklog stateBacklog = database.callDatabase(this::measureStateBacklog);
+    long stateBytes =
+        database.callDatabase(
+            () ->
+                database
+                    .getNativeDatabase()
+                    .getLongProperty(
+                        database.getHandle(Family.STATE), "rocksdb.live-sst-files-size"));
     synchronized (this) {
+      requestSpaceBytes =
+          stateBytes
+              + families.values().stream().mapToLong(FamilyCompactor::getRequestSpaceBytes).sum();
       return families.values().stream()
           .map(FamilyCompactor::getBacklog)
           .reduce(stateBacklog, CompactionBacklog::combineWith);
@@ -87,6 +98,11 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   synchronized void requestCompaction() {
     requestedSequence =
         database.callDatabase(database.getNativeDatabase()::getLatestSequenceNumber);
+  }
+
+  /** Returns the temporary space of a request, as of the last {@link #measureBacklog}. */
+  long getRequestSpaceBytes() {
+    return requestSpaceBytes;
   }
 
   /** Returns whether a {@link #requestCompaction} has been completed. */
@@ -246,7 +262,8 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
     nextJob = best;
     nextPriority =
         stateRequested
-            ? CompactionPicker.REQUESTED_PRIORITY
+            ? Math.max(
+                CompactionScheduler.ROUTINE_PRIORITY, best == null ? NO_JOB : best.job.priority())
             : best == null ? NO_JOB : best.job.priority();
   }
 }

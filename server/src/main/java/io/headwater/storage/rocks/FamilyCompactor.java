@@ -18,6 +18,9 @@ final class FamilyCompactor {
   /** The number of values of a row key's first byte. */
   private static final int MAX_GROUP_COUNT = 256;
 
+  /** The routine jobs of a node with 32 cores. */
+  private static final int MAX_CONCURRENT_GROUP_COUNT = 4;
+
   private final CompactionPolicy policy;
 
   /** For each running job, whether it counts toward the request. */
@@ -73,6 +76,11 @@ final class FamilyCompactor {
 
   boolean hasRequest() {
     return level0Requested || !requestedGroups.isEmpty();
+  }
+
+  /** Level 0 moves first, and then a few slot groups are merged at a time. */
+  long getRequestSpaceBytes() {
+    return Math.max(plan.level0Bytes(), MAX_CONCURRENT_GROUP_COUNT * plan.maxGroupBytes());
   }
 
   CompactionBacklog getBacklog() {

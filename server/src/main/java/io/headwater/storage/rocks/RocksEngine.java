@@ -222,6 +222,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public long getCompactionSpaceBytes() {
+    return readDatabase(current -> current.getCompactor().getRequestSpaceBytes(), 0L);
+  }
+
+  @Override
   public void requestCompaction() {
     var _ =
         readDatabase(

@@ -81,6 +81,36 @@ class CompactionTest {
   }
 
   @Test
+  void reclaimsTheSpaceOfAPartitionThatIsLargerThanTheFreeSpace(@TempDir Path directory)
+      throws Exception {
+    int liveBytes = KEY_COUNT * PAYLOAD_BYTES;
+    var smallLevel0 =
+        new RocksOptions.Adjuster() {
+          @Override
+          public CompactionPolicy adjustPolicy(Family family, CompactionPolicy policy) {
+            return new CompactionPolicy(12, 6, liveBytes / 16, 0.5, 1);
+          }
+        };
+    var engines = new RocksEngineProvider(TestStores.createConfig(directory, false), smallLevel0);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, KEY_COUNT, PAYLOAD_BYTES);
+      waitForFlush(store);
+      await().atMost(Duration.ofMinutes(1)).until(() -> measureBacklog(engines).debtBytes() == 0);
+      for (int index = 0; index < KEY_COUNT / 5; index++) {
+        TestStores.writeRecord(store, createKey(index), KEY_COUNT + index + 1, null);
+      }
+
+      nodeStore.reclaimSpace(liveBytes / 3);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> engines.getPropertySum("rocksdb.live-sst-files-size") < liveBytes * 0.9);
+      assertThat(store.getKeyCount()).isEqualTo(KEY_COUNT * 4 / 5);
+    }
+  }
+
+  @Test
   void searchForDeletionsReadsNoFile(@TempDir Path directory) throws Exception {
     var fewDescriptors =
         new RocksOptions.Adjuster() {
