@@ -42,7 +42,11 @@ The uncached runs use the command in [exact-groups.md](exact-groups.md#results).
 - **Saturated CPUs: the target of 100 ms is missed.** Write p99 was 305 ms in the first 10 s with both builds, and then 43 instead of 66 ms. The sinks were at 2 to 5 MiB/s
   after two seconds. But the source was charged only the bytes of its queue rows, so it still filled the link and the sinks' inboxes. It is now also charged 192 bytes per change.
   The JIT compiler is the other suspect: it takes 30 to 45% of a node's CPU time in its first catch-up, at any rate.
-- **Uncached `uniform`: 0.42 and 0.92 of the cut, against a target of 0.3.** The link was idle. The sink used 8.5 to 9.3 cores, and requests were slow, so the rate stayed near its minimum.
+- **Uncached `uniform`: 0.42 and 0.92 of the cut, against a target of 0.3.** The link was idle, and the sink used 8.5 to 9.3 cores, with cache misses as the largest part of a profile.
+  The limit is not the cause after an overflow: on a busy host without it, a sink repaired about 7,000 keys/s too, and eight background threads instead of four gained nothing (11.4 against 10.9 s).
+  The sink made 19,000 reads/s from a disk that both sites shared, and has almost no page cache. That disk is the suspect; its capacity was not measured.
+- **`sparse`** ran only on a saturated host, with one node per site, 2,500 writes/s and a cut of 120 s. It took 0.23 of the cut at 65% of the link, and 0.31 at 75% after an overflow.
+  Its 29.4 and 48.7 bytes per missed write would take 0.15 and 0.25 on a full link.
 
 Neither the source's new charge nor the factor of 1.25 has been measured. The factor was lowered because the source's p99 stood at 7 to 8 ms for the first 5 s of `quick`.
 

@@ -99,7 +99,7 @@ The `default` mode had regressed too. Three alternating runs of `quick` on an id
 | `e244f9d9`: the first and the last change below | 11.8; 10.3; 10.1 | 14.2; 19.2; 11.0 | 25; 31; 20 | 69; 61; 60 |
 | All changes, store format 3 and the [new controller](catch-up-control.md); one run | 8.0 | 10.8 | 20 | 44 |
 
-The windows of 14.2 and 19.2 ms had 12 and 16 s of steal time. Profiles of a sink of three nodes, beside 0.3.0 on a busy host, gave these CPU seconds per catch-up:
+The windows of 14.2 and 19.2 ms had 12 and 16 s of steal time. Profiles of a sink of three nodes, beside 0.3.0 on a busy host, gave these CPU seconds per catch-up. The second row's last cell includes store format 3.
 
 | Cause | Change | 0.3.0 | Before | After |
 |---|---|--:|--:|--:|
