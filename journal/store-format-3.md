@@ -206,9 +206,7 @@ The design had family-wide sweeps of one job per slot group. What was built lets
 
 ## 6. Flushes in turn
 
-`CheckpointScheduler` advances a node-wide phase by the larger of *log bytes ÷ 60% of the log's limit* and *key changes ÷ 1.2 million*. Of n replicas, the one at index i flushes when the phase
-passes `i / n + r / R`, modulo 1, where r is the node's rank among the partition's R voters. Every completed checkpoint and flush, whatever started it, reports its applied index to
-`GroupLog.markFlushed`. `LogCompactor` asks only the groups that block its oldest segment. This changes no format.
+The log requests them; see [flushes in turn](flush-rotation.md). This changes no format.
 
 ## 7. Recent changes
 

@@ -16,7 +16,8 @@ every file that is written meanwhile, so a bulk load's peak disk use rose from 9
 | Deletions | A quarter of the entries, not counting deletions that a snapshot retains | A move, or a full merge |
 | Reset | Level 1 is in use | Each group merges its runs above level 16. Moves wait. |
 
-A family below 128 MiB stays in level 0. `CompactionScheduler` runs the jobs of all databases on `max(2, cores / 2)` threads, by the ratio of their runs to the number at which `WriteThrottle` starts.
+A family below 128 MiB stays in level 0. `CompactionScheduler` orders the jobs of all databases by *pressure*: the ratio of their runs to the number at which `WriteThrottle` starts.
+It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 2)` from 0.8. The loads below ran before that rule, always with two threads.
 
 ### Departures from the first design
 
@@ -73,3 +74,54 @@ The thresholds come from running the picker on file sizes alone, with uniform ov
 | | 8; 4 | 1 | 5.0 | 1.57; 1.93 | 7.6 | 199 |
 
 No job read more than 272 MB.
+
+## At the target's size
+
+**One full partition**, loaded as above with 7.8 million keys, on a host with four times more runnable threads than cores: 792 s, a peak of 9.4 GB, 8.4 GB at the end and at most 675 files.
+The slowest `SET` took 1.08 s, at a pressure below 1. One reset held the moves for about 150 s, because it included the due full merges. The pressure reached 1.74 then, and writers waited 84 s in all.
+
+**`ScaleModelBenchmark`**, at the full depth with 8 million writes of `sessions`: 907 to 988 table bytes per write in `METADATA` and `RECORDS`, against 858 to 1,111 with universal compaction, and 83 in `STATE`.
+Checkpoints, flushes and compactions took 17 to 19 µs per write. The files had 0.54 to 0.59 of the values' size.
+
+| | One partition, measured | A node with 250 million keys, **extrapolated** |
+|---|---|---|
+| Table writes; background CPU | From the model | 38 MB/s; 0.7 cores |
+| Indexes and filters, in the block cache | 51 MB | 1.6 GB of its 8 |
+| Of those, pinned | 3.4 MB | 110 MB |
+| Table readers, outside the cache | 0.7 MB for 278 files | 50 MB at most |
+| Files | 278 to 675 | Up to 22,000 |
+
+A node with 32 such partitions was not run.
+
+### An uncached key
+
+Uniform lookups in that partition, with a block cache of 300 MiB and the files in the page cache. CPU times are from a busy host.
+
+| Open files | `METADATA`, 10 runs: µs; read calls | `RECORDS`, 4 runs: µs; read calls; bytes |
+|---|---|---|
+| All | 22; 0.6 | 37; 1.0; 3,600 |
+| 160, as with 32 replicas and a limit of 20,000 | 20; 0.65 | 60; 1.7; 33,000 |
+
+The model at the target's ratio of memory to data needs 2.1 read calls. **Whole filters** instead of partitioned ones took a cached lookup over ten runs from 9.5 to 6.4 µs, and that of an absent key from 5.5 to 2.5.
+They are used where the block cache has 16 MiB per replica. A whole index saved only 0.3 µs more. The table above precedes that change.
+
+Other blocks for the records' oldest run, with 40,000 rows of that partition:
+
+| Block; compression | Size ÷ values | Write µs | Read µs | Verdict |
+|---|--:|--:|--:|---|
+| **8 KiB; zstd 1** | 0.365 | 18 | 29 | Kept |
+| 4 KiB | 0.384 | 17 | 24 | No: a twelfth of a miss's CPU time, for 5% more disk and a larger index |
+| 2 KiB | 0.401 | 18 | 22 | No |
+| 8 KiB; zstd -1 | 0.510 | 11 | 23 | No |
+| 8 KiB; LZ4 | 0.592 | 10 | 17 | For the newer runs |
+| 4 KiB; zstd 1 with a 32 KiB dictionary | 0.318 | 21 | 25 | Not yet: RocksDB buffers a file's rows until it has the dictionary, and that memory was not measured |
+
+### Background I/O
+
+Nothing was changed, and these are arguments, not measurements. Files are synced every MiB, and written at [an adaptive rate](write-back.md). A job passes at most a few hundred MB through the page cache, and frees its input's pages when it ends.
+Direct I/O would make every output cold, also in a store that fits in memory. A lower [thread priority](cpu-assignment.md#background-threads) has stalled other threads on shared CPUs.
+
+### A full disk
+
+The first version kept the old condition for a requested compaction: all remaining rows had to fit into the free space. A model's independent test deleted half of a 668 MiB partition with 290 MiB free, and the node went on refusing writes.
+Now only level 0, or four slot groups, must fit, and that test resumes after a fifth is deleted.
