@@ -2,7 +2,9 @@ package io.headwater.cluster.operations;
 
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
@@ -16,9 +18,10 @@ import io.headwater.replication.state.WriteSelection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +37,17 @@ public final class LostWriteOperations {
 
   record ListRequest(UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {}
 
-  record ApplyRequest(long commandId, WriteSelection selection, boolean overwrite) {}
+  /** {@code startEpoch} is the site's promise at the start of the command. */
+  record CheckRequest(long startEpoch, WriteSelection selection) {}
 
-  record DiscardRequest(long commandId, WriteSelection selection) {}
+  record ApplyRequest(long commandId, CheckRequest scope, boolean overwrite) {}
+
+  record DiscardRequest(long commandId, CheckRequest scope) {}
 
   private static final Procedure<ListRequest, WritePage> LIST =
       new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
-  private static final Procedure<WriteSelection, Boolean> CHECK_CHANGE =
-      new Procedure<>("check_lost_write_change", WriteSelection.class, Boolean.class);
+  private static final Procedure<CheckRequest, Boolean> CHECK_CHANGE =
+      new Procedure<>("check_lost_write_change", CheckRequest.class, Boolean.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
       new Procedure<>(
           "apply_lost_write_groups",
@@ -66,7 +72,10 @@ public final class LostWriteOperations {
     this.calls = calls;
   }
 
-  static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
+  static void registerHandlers(
+      CallServer server,
+      Supplier<SiteMetadata> documents,
+      IntFunction<ReplicationControl> controls) {
     server.registerProcedure(
         LIST,
         (partition, request) ->
@@ -75,19 +84,48 @@ public final class LostWriteOperations {
                 .listUnresolvedWrites(request.kind, request.selection, request.cursor));
     server.registerProcedure(
         CHECK_CHANGE,
-        (partition, selection) -> controls.apply(partition).checkLostWriteChange(selection));
+        (partition, scope) ->
+            controls
+                .apply(partition)
+                .checkLostWriteChange(requireSameSource(scope, documents.get())));
     server.registerProcedure(
         APPLY,
         (partition, request) ->
             controls
                 .apply(partition)
-                .applyLostWrites(request.commandId, request.selection, request.overwrite));
+                .applyLostWrites(
+                    request.commandId,
+                    requireSameSource(request.scope, documents.get()),
+                    request.overwrite));
     server.registerProcedure(
         DISCARD,
         (partition, request) ->
             controls
                 .apply(partition)
-                .discardUnresolvedWrites(request.commandId, request.selection));
+                .discardUnresolvedWrites(
+                    request.commandId, requireSameSource(request.scope, documents.get())));
+  }
+
+  /**
+   * Returns the selection of {@code scope}. A command that waits for the rejoin must not act on
+   * writes that a later takeover has lost, which its operator has never seen.
+   */
+  private static WriteSelection requireSameSource(CheckRequest scope, SiteMetadata document) {
+    long sourceCount =
+        document.epochs().knownEpochs().stream()
+            .filter(
+                record ->
+                    record.epoch() == scope.startEpoch
+                        || (record.epoch() > scope.startEpoch && !record.withdrawn()))
+            .map(EpochRecord::sourceSite)
+            .distinct()
+            .count();
+    if (sourceCount > 1) {
+      throw new OperationException(
+          OperationException.Kind.REFUSED,
+          "the source has changed since the command started; check `lost-writes list`, and repeat the command");
+    }
+    return scope.selection;
   }
 
   /** Returns the page at {@code cursor}; null is the first. */
@@ -114,30 +152,27 @@ public final class LostWriteOperations {
     return sumOverPartitions(
         APPLY,
         selection,
-        commandId -> new ApplyRequest(commandId, selection, overwrite),
+        (commandId, scope) -> new ApplyRequest(commandId, scope, overwrite),
         ApplyResult::addResult);
   }
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */
   public CompletableFuture<DiscardResult> discardWrites(WriteSelection selection) {
-    return sumOverPartitions(
-        DISCARD,
-        selection,
-        commandId -> new DiscardRequest(commandId, selection),
-        DiscardResult::addResult);
+    return sumOverPartitions(DISCARD, selection, DiscardRequest::new, DiscardResult::addResult);
   }
 
   /** Starts {@code procedure} only if no partition would refuse {@code selection} now. */
   private <A, R> CompletableFuture<R> sumOverPartitions(
       Procedure<A, R> procedure,
       WriteSelection selection,
-      LongFunction<A> requestFactory,
+      BiFunction<Long, CheckRequest, A> requestFactory,
       BinaryOperator<R> adder) {
     return context.runOperation(
         () -> {
-          A request = requestFactory.apply(context.random().nextLong());
+          var scope = new CheckRequest(metadata.getDocument().epoch(), selection);
+          A request = requestFactory.apply(context.random().nextLong(), scope);
           return calls
-              .awaitLeaders(CHECK_CHANGE, selection, getPartitions())
+              .awaitLeaders(CHECK_CHANGE, scope, getPartitions())
               .thenApply(CallResults::requireAll)
               .thenCompose(_ -> calls.awaitLeaders(procedure, request, getPartitions()))
               .thenApply(results -> sumResults(results, adder));

@@ -80,7 +80,7 @@ public final class Procedures {
     server.registerProcedure(
         MembershipOperations.GET_MAX_REPLICA_COUNT,
         (_, _) -> CompletableFuture.completedFuture(node.getStoreStatus().maxReplicaCount()));
-    LostWriteOperations.registerHandlers(server, this::getControl);
+    LostWriteOperations.registerHandlers(server, metadata::getDocument, this::getControl);
 
     server.registerProcedure(
         RECORD_DRAIN, (partition, revision) -> getControl(partition).recordDrain(revision));

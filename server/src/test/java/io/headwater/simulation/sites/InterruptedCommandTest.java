@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SourceMessage;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,5 +75,32 @@ final class InterruptedCommandTest {
     deployment.network.healAll();
     sites.waitUntilStreaming();
     return lostWrite;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingCommandActsOnNoWriteThatALaterTakeoverLoses(boolean discards) {
+    var script = ScriptedSites.startSites(1);
+    Operator operator = script.deployment.operator;
+    script.isolateSite(script.siteA);
+    script.writeKey(script.siteA, script.getKey(0));
+    script.promoteSite(script.siteB, 0);
+    script.dropMessages(script.siteA, SourceMessage.class);
+    script.deployment.reconnectSite(script.siteA);
+    script.waitUntilEpochEntered(script.siteA, 2);
+    script.runForSeconds(1);
+    CompletableFuture<?> command =
+        discards
+            ? operator.discardLostWrites(script.siteA, /* partial= */ false)
+            : operator.applyLostWrites(script.siteA, /* overwrite= */ false);
+    script.runForSeconds(1);
+    assertThat(command).isNotDone();
+
+    script.switchSource(script.siteB, script.siteC);
+    script.deliverAllMessages();
+
+    assertThat(script.requireRefusal(command)).contains("the source has changed");
+    script.waitUntilFollowing(script.siteA, script.siteC);
+    assertThat(script.listLostWrites(script.siteA)).hasSize(1);
   }
 }
