@@ -455,7 +455,7 @@ class ForwardedWritesTest {
             .addSink("c", List.of(Address.parse(sites.configs.addresses().apply("c-1/link")))));
     sites.simulator.runFor(Duration.ofSeconds(6));
 
-    assertThat(getService("b").getSinkNames()).containsOnly("b", "c");
+    assertThat(getService("b").getSinkNames()).as("the members").containsOnly("b");
     assertThat(awaitConfirmation("b-1", batch.position).sinkNames()).containsOnly("b");
   }
 
