@@ -35,6 +35,10 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
         membership = membership.changeState(site.name(), State.JOINING);
       }
     }
+    // A majority may have promised this epoch before it heard of the source's removal.
+    if (membership.isMajority(listVoters(report -> report.getPromise() == document.epoch()))) {
+      membership = membership.changeState(context.getSiteName(), State.MEMBER);
+    }
     SiteMembership current = membership;
     List<String> confirmingSites =
         listVoters(

@@ -216,6 +216,13 @@ public final class EpochTransitions {
             && !state.source.isBehindSink();
     SourceTime time = context.readSourceTime();
     closeOwnPeriod(context);
+    // A site that learns of this epoch from one partition needs a start that holds for all.
+    state.history =
+        LossWindows.addKnownEpochs(
+            state.history,
+            directive.knownEpochs().stream()
+                .filter(known -> known.epoch() == state.epoch)
+                .toList());
 
     state.sink.completeThroughMillis =
         listLaterEpochs(state, directive)
