@@ -48,6 +48,15 @@ class RowKeysTest {
   }
 
   @Test
+  void shorterKeyPrecedesALongerOneWithTheSameHash() {
+    Key shorter = TestStores.createCollidingKey(0);
+    Key longer = TestStores.createLongerCollidingKey();
+    assertThat(longer.getHash()).isEqualTo(shorter.getHash());
+    assertThat(Arrays.compareUnsigned(longer.getBytes(), shorter.getBytes())).isNegative();
+    assertThat(shorter).isLessThan(longer);
+  }
+
+  @Test
   void subRowSharesOnlyTheKeyHashWithItsOwner() {
     Key owner = TestStores.createKey(1);
     Key subRow = owner.withSuffix(new byte[1]);
@@ -62,7 +71,7 @@ class RowKeysTest {
   /** Includes sub-rows, colliding hashes, and key lengths of one and two varint bytes. */
   private static List<Key> createKeys(long seed) {
     var random = new SplittableRandom(seed);
-    List<Key> keys = new ArrayList<>();
+    List<Key> keys = new ArrayList<>(List.of(TestStores.createLongerCollidingKey()));
     for (int index = 0; index < 60; index++) {
       Key owner =
           random.nextInt(4) == 0

@@ -55,7 +55,10 @@ class Format2MigrationTest {
   private static final List<Key> KEYS =
       Stream.concat(
               IntStream.range(0, 600).mapToObj(TestStores::createKey),
-              IntStream.range(0, 5).mapToObj(TestStores::createCollidingKey))
+              Stream.of(
+                  TestStores.createCollidingKey(0),
+                  TestStores.createCollidingKey(1),
+                  TestStores.createLongerCollidingKey()))
           .toList();
 
   /** Records the calls of the migration. */

@@ -71,6 +71,13 @@ public final class TestStores {
     return new Key(bytes);
   }
 
+  /** Has the hash of {@link #createCollidingKey}; is longer, but has lower bytes. */
+  public static Key createLongerCollidingKey() {
+    String prefix =
+        "5a442a1ae7cc76c57d01812cf721ad1c000000007b617d000000000000000000000000000000000001";
+    return new Key(Arrays.copyOf(HexFormat.of().parseHex(prefix), 64));
+  }
+
   public static Key createKey(int index) {
     return new Key(("key:" + index).getBytes(UTF_8));
   }
