@@ -51,4 +51,6 @@ So a key costs 34 µs, and 13 more in an only copy. The process stayed below 750
 - **Raising the identity first** made the verification of an only copy pointless: it refused in time, but the previous release could no longer start.
 - **A read-only opening with three families accepts five.** It would have shown an old database as empty, so a missing format row is also looked up under its old key.
 - **The partition prefix was also a check.** Without it, a restore accepted the files of another partition, so the state row now names its partition.
+- **Format 1 had no check of the free space,** so its migration waited for ever after excluding the old release. It now computes its peak from the old files' key ranges.
+- **Queue rows in `STATE` were copied by two backups.** After a snapshot, RocksDB rewrote the oldest file only to clear its sequence numbers. `bottommost_file_compaction_delay` now defers that for a day.
 - **One estimate for both passes** was half of the real remaining time, so each pass has its own.

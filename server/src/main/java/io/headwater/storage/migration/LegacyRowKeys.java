@@ -47,8 +47,12 @@ public record LegacyRowKeys(int partition) {
     return Arrays.copyOfRange(sectionRowKey, PREFIX_BYTES + 1, sectionRowKey.length);
   }
 
+  public byte[] getPartitionStart() {
+    return addPrefix(new byte[0]);
+  }
+
   public byte[] getPartitionEnd() {
-    return new LegacyRowKeys(partition + 1).addPrefix(new byte[0]);
+    return new LegacyRowKeys(partition + 1).getPartitionStart();
   }
 
   public byte[] getStateKey() {

@@ -1,6 +1,7 @@
 package io.headwater.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.storage.DamagedDataException;
@@ -23,7 +24,9 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -134,6 +137,30 @@ final class LegacyDatabase implements LegacyView, AutoCloseable {
     } catch (RocksDBException exception) {
       throw RocksErrors.translateException(directory, exception);
     }
+  }
+
+  /** Returns about how many bytes of the files hold the ascending {@code partitions}. */
+  long estimateBytes(List<Integer> partitions) {
+    try (var start = new Slice(new LegacyRowKeys(partitions.getFirst()).getPartitionStart());
+        var end = new Slice(new LegacyRowKeys(partitions.getLast()).getPartitionEnd())) {
+      List<Range> ranges = List.of(new Range(start, end));
+      return handles.values().stream()
+          .mapToLong(family -> database.getApproximateSizes(family, ranges, INCLUDE_FILES)[0])
+          .sum();
+    }
+  }
+
+  /**
+   * Returns the size of the files that {@link #removePartitions} frees through {@code
+   * lastPartition}.
+   */
+  long measureRemovableBytes(int lastPartition) {
+    byte[] endKey = new LegacyRowKeys(lastPartition).getPartitionEnd();
+    return database.getLiveFilesMetaData().stream()
+        .filter(file -> !Arrays.equals(file.columnFamilyName(), getName(LegacyFamily.STATE)))
+        .filter(file -> file.level() > 0 && Arrays.compareUnsigned(file.largestKey(), endKey) < 0)
+        .mapToLong(LiveFileMetaData::size)
+        .sum();
   }
 
   @Override

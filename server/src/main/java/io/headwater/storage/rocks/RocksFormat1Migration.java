@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,30 @@ final class RocksFormat1Migration {
   /** Returns whether any file of the old database remains. */
   boolean hasFiles() {
     return !listDatabaseFiles().isEmpty();
+  }
+
+  /**
+   * Returns the most extra disk space that {@link #migrateStore} needs, if rows grow by {@code
+   * spaceFactor}.
+   */
+  long estimateRequiredBytes(double spaceFactor) {
+    long requiredBytes = 0;
+    try {
+      if (RocksFiles.containsDatabase(directory)) {
+        try (var source = new LegacyDatabase(directory, false)) {
+          long copiedBytes = 0;
+          long freedBytes = 0;
+          for (List<Integer> round : divideIntoRounds(listGroupIds(source))) {
+            copiedBytes += (long) (spaceFactor * (double) source.estimateBytes(round));
+            requiredBytes = Math.max(requiredBytes, copiedBytes - freedBytes);
+            freedBytes = source.measureRemovableBytes(round.getLast());
+          }
+        }
+      }
+    } catch (DamagedDataException damage) {
+      // migrateStore meets the same damage, and handles it.
+    }
+    return requiredBytes;
   }
 
   /** Changes nothing. Passes {@code progress} the share of the database that each step has read. */
@@ -100,13 +125,16 @@ final class RocksFormat1Migration {
 
   private void migratePartitions(LegacyDatabase source, DoubleConsumer progress) {
     List<Integer> groupIds = listGroupIds(source);
-    int roundSize = Math.clamp(groupIds.size() / MIN_ROUND_COUNT, 1, MAX_PARTITIONS_PER_ROUND);
-    for (int start = 0; start < groupIds.size(); start += roundSize) {
-      List<Integer> round = groupIds.subList(start, Math.min(groupIds.size(), start + roundSize));
+    for (List<Integer> round : divideIntoRounds(groupIds)) {
       RocksEngineProvider.runInParallel(round, groupId -> copyPartition(source, groupId));
       source.removePartitions(round);
       progress.accept((double) round.size() / groupIds.size());
     }
+  }
+
+  private static List<List<Integer>> divideIntoRounds(List<Integer> groupIds) {
+    int roundSize = Math.clamp(groupIds.size() / MIN_ROUND_COUNT, 1, MAX_PARTITIONS_PER_ROUND);
+    return groupIds.stream().gather(Gatherers.windowFixed(roundSize)).toList();
   }
 
   /** Returns the groups that have a state row, in ascending order. */

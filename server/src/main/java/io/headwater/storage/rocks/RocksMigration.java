@@ -198,18 +198,16 @@ final class RocksMigration {
 
   /** Returns how many partitions to rewrite at once, or throws if the disk has space for none. */
   private int computeConcurrency() {
-    if (databases.isEmpty()) {
-      return 1;
-    }
+    long reservedBytes = host.getMinFreeBytes() + format1.estimateRequiredBytes(SPACE_FACTOR);
     long freeBytes;
     try {
       freeBytes = hooks.getFreeBytes(directory);
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read the free space of " + directory, exception);
     }
-    boolean large = databases.getFirst().byteCount >= RocksFormat2Migration.MIN_DIVIDED_BYTES;
+    boolean large = sumLargestDatabases(1) >= RocksFormat2Migration.MIN_DIVIDED_BYTES;
     for (int count = large ? LARGE_DATABASE_CONCURRENCY : threadCount; count > 0; count--) {
-      if (computeRequiredBytes(count) <= freeBytes) {
+      if (reservedBytes + computeRequiredBytes(count) <= freeBytes) {
         return count;
       }
     }
@@ -218,13 +216,13 @@ final class RocksMigration {
             .formatted(
                 directory,
                 RowKeys.FORMAT_VERSION,
-                Math.ceilDiv(computeRequiredBytes(1), 1 << 20),
+                Math.ceilDiv(reservedBytes + computeRequiredBytes(1), 1 << 20),
                 host.getMinFreeBytes() >> 20,
                 freeBytes >> 20));
   }
 
   private long computeRequiredBytes(int concurrency) {
-    return host.getMinFreeBytes() + (long) (SPACE_FACTOR * sumLargestDatabases(concurrency));
+    return (long) (SPACE_FACTOR * sumLargestDatabases(concurrency));
   }
 
   private long sumLargestDatabases(int count) {

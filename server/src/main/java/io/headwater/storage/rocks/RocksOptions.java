@@ -4,6 +4,7 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -11,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -310,7 +312,7 @@ final class RocksOptions implements AutoCloseable {
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
             .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
     ColumnFamilyOptions options =
-        addResource(new ColumnFamilyOptions())
+        addResource(createDelayingOptions())
             .setWriteBufferSize(memtableBytes)
             // Each memtable of each partition wastes part of a block.
             .setArenaBlockSize(
@@ -346,6 +348,18 @@ final class RocksOptions implements AutoCloseable {
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0)
         .setTableFormatConfig(table);
+  }
+
+  /**
+   * After each snapshot, RocksDB would rewrite the oldest files of STATE only to clear their
+   * sequence numbers. Those hold queue rows that are soon deleted, and the next backup would copy
+   * them again. RocksJava has no setter for this option.
+   */
+  private static ColumnFamilyOptions createDelayingOptions() {
+    var properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", Long.toString(Duration.ofDays(1).toSeconds()));
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

@@ -98,6 +98,19 @@ class Format1MigrationTest {
   }
 
   @Test
+  void needsFreeSpaceForAboutItsLargestPartition() throws IOException {
+    long storeBytes = measureOldDatabase();
+    List<Path> files = TestStores.listFiles(directory, "");
+
+    assertThatThrownBy(() -> openStore(storeBytes / 3)).hasMessageContaining("of free disk space");
+    assertThat(TestStores.listFiles(directory, "")).hasSameElementsAs(files);
+
+    try (NodeStore store = openStore(storeBytes * 2 / 3)) {
+      verifyPartition(store, PARTITION_COUNT - 1);
+    }
+  }
+
+  @Test
   void storedReplicationFactorOverridesTheConfiguredOne() throws IOException {
     TestStores.corruptLargestFile(directory);
     List<Path> tables = TestStores.listFiles(directory, ".sst");
@@ -147,6 +160,18 @@ class Format1MigrationTest {
     return RocksEngineProvider.openStore(
         TestStores.createConfig(directory, replicated),
         new TestStores.Host(PARTITION_COUNT, replicated));
+  }
+
+  private NodeStore openStore(long freeBytes) {
+    return RocksEngineProvider.openStore(
+        TestStores.createConfig(directory, true),
+        new TestStores.Host(PARTITION_COUNT, true),
+        new RocksMigration.Hooks() {
+          @Override
+          public long getFreeBytes(Path storeDirectory) {
+            return freeBytes;
+          }
+        });
   }
 
   private long measureOldDatabase() throws IOException {
