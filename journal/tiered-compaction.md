@@ -17,7 +17,7 @@ every file that is written meanwhile, so a bulk load's peak disk use rose from 9
 | Reset | Level 1 is in use | Each group merges its runs above level 16. Moves wait. |
 
 A family below 128 MiB stays in level 0. `CompactionScheduler` orders the jobs of all databases by *pressure*: the ratio of their runs to the number at which `WriteThrottle` starts.
-It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 2)` from 0.8. The loads below ran before that rule, always with two threads.
+It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 2)` from 0.8. Unless they say otherwise, the loads below always had two threads.
 
 ### Departures from the first design
 
@@ -56,8 +56,9 @@ The preload of bug 511: one partition, 4.2 million keys, 2 GiB and `node.cores =
 | 0.3.0 | 9.2 GB | 61.9 s | 200 s | 316 s |
 | First fix | 17.0 GB | 0.64 s | 2.4 s | 165 s |
 | **Small jobs** | **5.2 GB**; 4.7 at the end | 0.45 s | 1.3 s | 196 s |
+| The same, with threads by pressure, the new log entries and a busier host | 5.5 GB; 4.5 | 0.67 s | 13.9 s | 242 s |
 
-The pressure stayed below 1, so the throttle never acted.
+In the first of those two runs the pressure stayed below 1. In the second it reached 1.28, so the throttle acted.
 
 The thresholds come from running the picker on file sizes alone, with uniform overwrites of six times the live data. Space is relative to the live data.
 
