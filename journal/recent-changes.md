@@ -42,7 +42,9 @@ Rows were counted by temporary counters.
 | CPU seconds: promotion; rejoin | 6.6; 9.4 | 6.6; 6.2 |
 | First write; other sink current; former source current | 5.4; 5.8; 5.1 s | 5.0; 5.4; 4.9 s |
 
-About 2.7 s of the first write passed before the promise, with the command's start on that machine, and 2.1 to 2.7 s in the copy, which the background throttle then paced.
+**The target of 3 s for the first write is not shown.** On that machine the command took 1.2 s to start, the probe and the promise 1.5 s, and the copy 2.1 to 2.7 s.
+Wrong guess: the background throttle paced the copy. It took as long without the fixed rate. Its window of version requests started at 8 chunks, and doubled with each round trip.
+A donor now starts with 64. In two concurrent pairs with 20,000 keys, that took the copy from 3.2 and 2.8 s to 2.4 and 1.8 s.
 
 Overflow recovery: `bench --recovery overflow`, 2 × 3 nodes, 100,000 keys, 2,000 writes/s and a cut of 60 s in which every source node is killed. Three alternating runs on the same machine.
 

@@ -272,8 +272,11 @@ final class RepairSender {
         && context.hasElapsed(READ_AHEAD_PERIOD, recentLoadNanos.element())) {
       recentLoadNanos.remove();
     }
+    // No site takes writes during a candidate's copy, so it skips the round trips of a slow start.
     int maxRequestCount =
-        Math.min(MAX_REQUESTED_CHUNKS, MIN_REQUESTED_CHUNKS + recentLoadNanos.size());
+        stream.isFrozen()
+            ? MAX_REQUESTED_CHUNKS
+            : Math.min(MAX_REQUESTED_CHUNKS, MIN_REQUESTED_CHUNKS + recentLoadNanos.size());
     while (requestedChunks.size() < maxRequestCount
         && requestedBytes <= maxRequestedBytes
         && !listings.isEmpty()) {
