@@ -96,7 +96,7 @@ final class RestartBarrier {
     context.state().source.activeMillis = context.getClock().getWallTimeMillis();
     if (releasePending) {
       releasePending = false;
-      if (!sinks.stream().allMatch(SinkTracker::hasAnswered)) {
+      if (sinks.isEmpty() || !sinks.stream().allMatch(SinkTracker::hasAnswered)) {
         appendMarker(sinks);
       }
       // Each replica delays its reads until it has applied this state.

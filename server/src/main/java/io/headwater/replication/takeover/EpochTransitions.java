@@ -42,7 +42,9 @@ public final class EpochTransitions {
     closeUnforkedPeriods(context, directive);
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       fenceSource(context, directive);
-    } else if (state.learner || hasForcedEpochSinceLastMark(state, directive)) {
+    } else if (state.learner
+        || state.sink.joining
+        || hasForcedEpochSinceLastMark(state, directive)) {
       // A fork that has not waited for this site may precede its time, or continue a rival's
       // branch.
       state.sink.completeThroughMillis = 0;

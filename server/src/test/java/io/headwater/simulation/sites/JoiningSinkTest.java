@@ -61,6 +61,25 @@ final class JoiningSinkTest {
   }
 
   @Test
+  void quarantinesWhatASourceHasLostWithDisksFromATimeWithoutSinks() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ false);
+    sites.runForSeconds(2);
+    SiteDisks olderDisks = SiteDisks.copyDisks(sites.siteA);
+    sites.addSink(sites.siteA, sites.siteB, /* force= */ false);
+    sites.replicateWrite(sites.siteA, key, sites.siteB);
+    olderDisks.rollBack(sites.deployment);
+    sites.deployment.startNodes();
+    sites.writeKey(sites.siteA, sites.getKey(1));
+    sites.writeKey(sites.siteA, key);
+
+    sites.addSink(sites.siteA, sites.siteB, /* force= */ false);
+    sites.runForSeconds(10);
+
+    assertThat(sites.isDiverged(sites.siteB, key)).isTrue();
+  }
+
+  @Test
   void lastSinkNeedsForceWhileItLacksWritesOfARemovedSource() {
     sites.dropMessages(sites.siteC, SourceMessage.class);
     sites.replicateWrite(sites.siteA, key, sites.siteB);

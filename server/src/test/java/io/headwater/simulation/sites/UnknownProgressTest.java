@@ -154,12 +154,15 @@ final class UnknownProgressTest {
     assertThat(sites.getStatus(siteD).upstream().completeThrough()).isEqualTo(Instant.EPOCH);
   }
 
-  @Test
-  void lagOfALearnerIsUnknownOnceItHasPromisedAnotherEpoch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagOfAnAddedSiteIsUnknownOnceItHasPromisedAnotherEpoch(boolean wiped) {
     var sites = ScriptedSites.startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(4));
     Site siteD = sites.deployment.sites.getLast();
     sites.removeSink(sites.siteA, siteD, /* force= */ false);
-    sites.wipeSite(siteD);
+    if (wiped) {
+      sites.wipeSite(siteD);
+    }
     sites.splitSites(sites.siteA, siteD);
     sites.runForSeconds(5);
     sites.promoteSite(sites.siteB, 0);
