@@ -441,7 +441,7 @@ class ForwardedWritesTest {
   }
 
   @Test
-  void sinkDoesNotCountASinkThatWasAddedAfterTheConfirmation() {
+  void sinkDoesNotCountAnAddedSinkThatIsNoMemberYet() {
     startSites(10, 1);
     sites.cutSite("c");
     sites.awaitResult(sites.getOperations("a-1").getMembership().removeSink("c"));

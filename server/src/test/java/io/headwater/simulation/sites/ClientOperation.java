@@ -256,6 +256,8 @@ final class ClientOperation implements Operation {
             writeId,
             keys,
             partitionLog.site,
-            Arrays.stream(readRecords).map(Values::describeRecord).toList());
+            failure == Failure.DIVERGED
+                ? "a quarantined key"
+                : Arrays.stream(readRecords).map(Values::describeRecord).toList());
   }
 }

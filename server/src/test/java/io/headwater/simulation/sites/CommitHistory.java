@@ -101,6 +101,7 @@ final class CommitHistory {
   /** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
     site.dataLossNanos = log.getNanoTime();
+    site.lostDataAfterReset = site.resetRequested;
     partitions.getFirst().logs.stream()
         .map(partitionLog -> partitionLog.site)
         .filter(other -> !other.equals(site) && !hasData(other))
@@ -197,6 +198,7 @@ final class CommitHistory {
           () -> "state %s %s position=%s".formatted(partitionLog, state, state.getPosition()));
     }
     if (state.getPromise() != previous.getPromise()) {
+      partitionLog.promiseNanos = log.getNanoTime();
       promotions.checkPromise(partitionLog, state.getPromise());
     }
     boolean startsServing = state.isServing() && !previous.isServing();

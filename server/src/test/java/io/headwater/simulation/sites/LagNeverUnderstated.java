@@ -124,15 +124,18 @@ final class LagNeverUnderstated {
 
   /**
    * A sink on older disks may have promised the epoch of {@code write}, and forgotten that. So may
-   * the source that the sink has followed last.
+   * the source that the sink has followed last, if the sink has promised only after that rollback.
    */
   private static boolean mayHaveForgottenEpoch(
       PartitionHistory partition, Site sink, SourceWrite write) {
     long epoch = write.version.epoch();
-    long followedEpoch = partition.logs.get(sink.index).position.epoch();
+    PartitionLog log = partition.logs.get(sink.index);
+    long followedEpoch = log.position.epoch();
     EpochHistory followed = partition.epochs.get(followedEpoch);
+    long sourceRollbackNanos = followed == null ? -1 : followed.source.site.rollbackNanos;
     long rollbackNanos =
-        Math.max(sink.rollbackNanos, followed == null ? -1 : followed.source.site.rollbackNanos);
+        Math.max(
+            sink.rollbackNanos, log.promiseNanos > sourceRollbackNanos ? sourceRollbackNanos : -1);
     return partition.epochs.get(epoch).forkNanos <= rollbackNanos && followedEpoch < epoch;
   }
 

@@ -88,7 +88,10 @@ final class NoSilentLoss {
     }
   }
 
-  /** A source on older disks cannot confirm a write that it has sent after their copy was taken. */
+  /**
+   * A source on older disks knows only the confirmations that it had stored. They can trail even
+   * the writes that those disks hold.
+   */
   private static boolean mayLookReassigned(PartitionLog log, KeyHistory key, byte[] record) {
     return key.writes.stream()
         .anyMatch(

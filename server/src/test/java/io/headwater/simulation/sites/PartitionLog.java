@@ -28,6 +28,9 @@ final class PartitionLog {
   /** Whether the partition has served since its disks were empty. */
   boolean hasData;
 
+  /** When its promise last changed. */
+  long promiseNanos;
+
   /** When all replicas last lost their disks, or -1. */
   long dataLossNanos = -1;
 

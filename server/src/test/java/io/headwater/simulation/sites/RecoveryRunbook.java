@@ -151,8 +151,10 @@ final class RecoveryRunbook {
         case SINK_RESET -> {
           // A takeover withdraws a reset. If the sink is emptied then, no site knows what it
           // served.
-          boolean repeated = sink.resetRequested && sink.dataLossNanos >= 0;
-          requireCause(repeated || mayLackVoters() || hasMembershipChange(), "sink reset", cause);
+          requireCause(
+              sink.lostDataAfterReset || mayLackVoters() || hasMembershipChange(),
+              "sink reset",
+              cause);
           var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ false));
         }
         case SINK_RESET_FORCE -> {

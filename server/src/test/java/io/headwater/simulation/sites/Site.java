@@ -48,6 +48,9 @@ final class Site {
   /** Whether an operator has discarded this site's data with {@code sink reset}. */
   boolean resetRequested;
 
+  /** Whether it has lost its disks after such a command. */
+  boolean lostDataAfterReset;
+
   /** Whether the other sites' configuration files list this site. */
   boolean configured = true;
 

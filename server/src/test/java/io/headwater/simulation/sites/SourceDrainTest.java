@@ -190,8 +190,11 @@ final class SourceDrainTest {
 
     var promotion = operator.promoteSite(sites.siteB, 0);
     sites.runForSeconds(1);
-    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
-    assertThat(awaitCommand(promotion, 16).exceptionNow())
+    for (int step = 0; step < 160 && !promotion.isDone(); step++) {
+      assertThat(sites.getStatus(sites.siteA).acceptingWrites()).as("step=%d", step).isTrue();
+      sites.runForSeconds(0.1);
+    }
+    assertThat(promotion.exceptionNow())
         .hasMessageContainingAll("is reachable but was not drained", "--force");
 
     assertThat(sites.forcePromotion(sites.siteB, 0).drain()).isEqualTo(DrainResult.SKIPPED);
