@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 /** The history of a partition is never pruned. */
 class LongHistoryTest {
   private static final int EPOCH_COUNT = 1000;
-  private static final int WRITE_COUNT = 50;
+
+  /** Fills several log segments, because the written bytes include the zeros of each new one. */
+  private static final int WRITE_COUNT = 600;
 
   private final TakeoverScript sites =
       new TakeoverScript(new CoreDeployment(1, List.of("a", "b"), 1, 1));

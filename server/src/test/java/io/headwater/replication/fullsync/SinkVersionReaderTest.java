@@ -27,9 +27,11 @@ class SinkVersionReaderTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {PartitionView.class},
                 (_, method, _) ->
-                    method.getName().equals("getRecord")
-                        ? new byte[RECORD_BYTES]
-                        : Collections.nCopies(KEY_COUNT, metadata));
+                    switch (method.getName()) {
+                      case "getRecord" -> new byte[RECORD_BYTES];
+                      case "loadStates" -> 0L;
+                      default -> Collections.nCopies(KEY_COUNT, metadata);
+                    });
 
     List<Key> keys = Collections.nCopies(KEY_COUNT, new Key(new byte[1]));
 

@@ -80,6 +80,8 @@ class GroupPositionsTest {
 
       ReplicationState decoded = ReplicationState.decodeState(state.encodeState());
 
+      // Encoding also fills the cache of the history's bytes, which the comparison includes.
+      assertThat(decoded.encodeState()).as("seed=%d", seed).isEqualTo(state.encodeState());
       assertThat(decoded).as("seed=%d", seed).usingRecursiveComparison().isEqualTo(state);
       assertThat(ReplicationStateReader.decodeEpoch(state.encodeState())).isEqualTo(state.epoch);
       assertThat(ReplicationStateReader.FORMAT.hasData(state.encodeState()))
