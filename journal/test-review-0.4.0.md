@@ -41,3 +41,27 @@ The exemptions for reported conflicts are gone; [the remaining ones](checker-exe
 | 5, 8, 9, 12, 17, 85, 228 | Limits with a proof, which keep their expected failure |
 | 369, 360 | The evidence rows and the time of agreement are deleted. `EarlierStateTest` checks that an upgraded sink keeps the time of its last mark; no scenario promotes such a sink after a `sink add`. |
 | 25, 31, 132, 208, 209 | Still known issues |
+
+## Second review: `e9821a99` to `df6e8320`
+
+The range changes 93 existing test files, renames one and deletes one (2,027 lines added, 695 removed). No fixture changed.
+A model that wrote none of the changes read every hunk. It ran two tests, and no seeds. It found no change that hides a known loss, and had six objections.
+
+| Objection | Result |
+|---|---|
+| The commits that corrected nine false alarms left [the exemptions](checker-exemptions.md) without their proofs. | Added. |
+| `LagNeverUnderstated` exempted an intact sink after a rollback of its last source, even if the sink had promised the epoch before that. | Narrowed to a promise after the rollback. It records only the sink's last promise. |
+| `NoSilentLoss` accepts a listed write that is not lost if it precedes the rollback of its source. The stated reason covered only writes after the copy of the disks. | Kept, with the proof of row 13a: stored confirmations can trail the stored writes. |
+| `SourceDrainTest.sinkThatIsFarBehindAReachableSourceNeedsForce` allowed 16 s instead of 4 s, and `AvailableSource` exempts a running `promote`. Neither would have noticed writes that stop during that wait. | The test checks `acceptingWrites` every 0.1 s. The server passed at once. |
+| `RecoveryRunbook` accepted a `sink reset` after a reset and a loss of disks in either order. | The loss must follow the reset. |
+| A test of `WAIT` in `ForwardedWritesTest` no longer reached its case, because an unreachable added sink does not become a member, even with `--force`. | Renamed. Only `ForwardingTest`, with a mock source, covers a member that is added after a confirmation. |
+
+These changes are weaker than before, and accepted:
+
+| Change | Why |
+|---|---|
+| `CatchUpScenario` and `FullsyncCostTest` look for a live write in the sink's store, instead of reading it as a client. | During a fullsync, reads see a slot group only after its repair. The changelog says so. Their limits of 1 and 2 s no longer bound what a client sees. |
+| Seven restore scenarios run `sink reset` before they converge. | They assert that `status` asks for it, and keep their assertions of values. |
+| A slot group is merged at 30 to 70% of overwritten data, instead of a database at 30 to 50%. | The configuration page states the range. |
+| The rate limiter's slow latencies are 7 and 50 ms, instead of 5 to 6 and 40 ms. | The threshold changed for idle resources. A new test covers 5 ms with and without saturation. |
+| `LongHistoryTest` measures 600 writes instead of 50, and `LargeOperationTest` first runs 1 s of simulated time. | Both remove work of the setup from a measurement. Their limits are unchanged. |
