@@ -137,6 +137,7 @@ public final class PromotionQuorum {
    * <ul>
    *   <li>A majority that has accepted the candidate undoes a removal that it has heard of since.
    *   <li>A site outside the members was not asked what it has served, so it is not reconciled.
+   *       After a {@code forced} fork no site is: it can have been in an epoch above this one.
    *   <li>If the epoch is {@code forced}, a site that looks new may have served reads, of which
    *       only a missing or emptied site knew. The exception is a restore in which all sites answer
    *       and are empty: that equals a new deployment.
@@ -153,7 +154,9 @@ public final class PromotionQuorum {
                 .allMatch(report -> report.membership().revision().epoch() == Epochs.NONE);
     for (SiteMember site : result.sites()) {
       SiteMember updated =
-          site.state() == SiteMember.State.MEMBER ? site : site.withReconciledEpoch(Epochs.NONE);
+          site.state() == SiteMember.State.MEMBER && !forced
+              ? site
+              : site.withReconciledEpoch(Epochs.NONE);
       if (site.incarnation() == SiteMember.NO_INCARNATION && !site.name().equals(candidate)) {
         SiteAnswer answer = answers.get(site.name());
         if (answer != null && answer.report().isVoter()) {

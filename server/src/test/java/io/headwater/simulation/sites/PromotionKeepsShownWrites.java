@@ -49,8 +49,8 @@ final class PromotionKeepsShownWrites {
     return site.removalRequested
         && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
         && partition.keys.stream()
-            .allMatch(
-                key -> precedesAddition(promoted.findTakeover().findInheritedWrite(key), site));
+            .map(promoted.findTakeover()::findInheritedWrite)
+            .allMatch(write -> write.parent == null || precedesAddition(write, site));
   }
 
   private static boolean precedesAddition(SourceWrite write, Site sink) {
