@@ -42,6 +42,28 @@ Cached, a write allocates 46 KB; release 0.3.0 allocated 69. What remains is fla
 | Asynchronous reads in `MultiGet` | RocksJava 11.14 links no `liburing`, has no coroutine symbols, and contains the message "ROCKSDB_IOURING_PRESENT is not set". It would read a batch serially, so `ParallelReader` stays. |
 | Loading a batch's index slots and buffer entries in one loop, before its changes | Pipelined `SET` on one node: 0.94 to 0.99 µs for both loops instead of 1.05, of 12. Not kept. |
 
+## Against release 0.3.0
+
+These compare whole builds, so they include the new compaction and batch intervals. The blind followers were not measured by themselves. **The target of 0.6 times the CPU time is missed.**
+
+| Per write, five replicas | 0.3.0 | Now | Ratio |
+|---|---|---|--:|
+| Cached, `node.cores = 16`, CPU µs | 227, 224, 220 | 220, 210, 198 | 0.94 |
+| Cached, `node.cores = 3`, CPU µs | 173, 169, 163 | 161, 147, 138 | 0.87 |
+| Evicted, CPU µs | 1,098 | 830 | 0.76 |
+| The same, prefetch and checkpoint threads | 684 | 125 | 0.18 |
+| The same, flushes and compactions | 54 | 303 | 5.6 |
+| Evicted, read calls; KiB from the device | 7.99; 31.3 | 0.75; 1.9 | 0.09; 0.06 |
+| Evicted, bytes written | 4,092 | 14,974 | 3.7 |
+| Link bytes per sink, steady; per missed write, with three replicas | 28.0; 28.5 | 28.0; 29.6 | 1.00; 1.04 |
+
+- **Cached:** three alternating runs on an idle machine, 18 s after a warm-up of 35 s. The two sites ran at the same time, on 12 and 10 CPUs with their generators, and shared one disk.
+  With 16 cores, the client and consensus threads took 65 to 76 µs, and the partition threads 81 to 94, against 56 to 63 with three cores. So thread counts matter more than what remains in the apply.
+  Write p99 was 25 to 110 ms before. Now it was 14 to 16 ms in one run, 200 ms in one, and 1.1 to 1.2 s in one, in both sites at once. The cause was not found.
+- **Evicted:** one simultaneous pair on a saturated host, with 500,000 keys and 5,000 writes/s, 35 s after the preload. Read calls are those of the partition, prefetch and checkpoint threads.
+  The leaders' caches hold part of these keys; an uncached record takes two calls. Whether the compactions are the preload's debt or last was not determined.
+- **Link:** one run each.
+
 ## Costs
 
 - A follower caches a record only if a client reads it there. A new leader therefore starts with a cold cache, while a node's cache now holds only the partitions that it leads.
