@@ -129,3 +129,15 @@ The rule applies only while another connection of the node sees a queue, so a lo
   were 0.64 full, and the following 10 s were 0.98 full with fairness 0.15.
 - On a real network the kernel's socket buffer limits also cap each connection, and loss-based
   traffic of other users may hold the queue above the target. Neither was measured.
+
+## A drain after a loss of capacity
+
+`followsCapacityChanges` failed in 10 to 12 of 30 seeds, so any change of the random sequence could fail the test. After the capacity fell, the queue
+oscillated, and a drain paused for its last peak although the windows had shrunk since. The link then idled for 120 ms.
+
+| Pause, without the margin | Failing seeds of 30 | `saturatedReverseDirectionDoesNotSlowTheSource` |
+|---|--:|---|
+| The measured delay | 10 | Passes narrowly: p99 of 647 ms against 650, fairness of 0.61 against 0.6 |
+| Half of its excess over the target removed | 4 | 679 ms |
+| At most 1.4 times the target | 1 | Fairness of 0.58; it shortens ordinary drains too |
+| **At most 1.5 times the target** | 5 | The same p99 in 8 seeds |

@@ -54,6 +54,10 @@ public final class DelayWindow {
   private static final double PACING_GAIN = 1.5;
   private static final long MAX_BURST_NANOS = 10_000_000;
   private static final long DRAIN_MARGIN_NANOS = 30_000_000;
+
+  /** A delay further above the target is a round trip old, and has shrunk the windows since. */
+  private static final double MAX_DRAINED_TARGETS = 1.5;
+
   private static final long MAX_DRAIN_NANOS = 800_000_000;
 
   /** The minimum covers one to two of these periods, and so at least one drain. */
@@ -283,7 +287,8 @@ public final class DelayWindow {
    */
   public void pauseForDrain(long nodeQueueDelayNanos, long nowNanos) {
     long delayNanos = Math.max(queueDelayNanos, nodeQueueDelayNanos);
-    long pauseNanos = Math.min(delayNanos + DRAIN_MARGIN_NANOS, MAX_DRAIN_NANOS);
+    long pauseNanos =
+        Math.min(delayNanos, (long) (MAX_DRAINED_TARGETS * targetNanos)) + DRAIN_MARGIN_NANOS;
     // A longer queue has already shrunk the windows, and may be gone by now.
     if (delayNanos > DRAIN_MARGIN_NANOS && delayNanos < MAX_DRAIN_NANOS) {
       pauseStartNanos = nowNanos;
