@@ -32,3 +32,13 @@ The succession no longer waits for ticks:
 |---|--:|--:|--:|
 | 3 | 9 ms | 497 ms | 807 ms |
 | 5 | 22 ms | 511 ms | 808 ms |
+
+`scripts/measure-node-failure` with three nodes, 256 partitions and up to 10,000 writes/s and reads/s, on an idle machine. The probe adds up to 50 ms.
+
+| Longest stall, s | 0.3.0 | Now |
+|---|---|---|
+| Kill | 0.22, 0.22, 0.22 | 0.22, 0.22, 0.18 |
+| Pause | 0.87, 0.88, 0.87 | 0.58, 0.62, 0.57 |
+
+The kill did not gain, probably because the kernel closes the sockets [only after it has freed the memory](node-failure.md). A stall of 3.0 s, which 0.3.0 once
+had on six busy CPUs, did not recur with either build.

@@ -1,0 +1,69 @@
+# Batching by load
+
+## Problem
+
+A write took 6.1 ms at the median, of which the sync is 0.35. The rest was three fixed timers: the partition thread's 2 ms, Raft's 1 ms with two polls,
+and the log's 2 ms. They save CPU time, which an idle machine does not need.
+
+## What each timer costs
+
+A temporary build read the three intervals from a file. Each row is 4 s of one run of 3 × 3 nodes on an idle 32-core virtual machine. Latencies are those of a
+closed-loop probe beside the load, and cores those of the three source nodes, with 0.1 to 0.7 for the compiler. The spike is not in the history; it only multiplied the intervals.
+
+| Factors: partition; Raft; sync | 15,000 writes/s: write p50; p99, ms | Read p50, ms | Cores | 30,000 writes/s: write p50; p99, ms | Cores |
+|---|---|--:|--:|---|--:|
+| 0; 0; 0 | 1.3; 5.6 | 0.5 | 5.6 | 2.0; 8.4 | 7.4 |
+| 0; 0; 0.5 | 1.6; 4.5 | 0.4 | 5.0 | | |
+| 0; 1; 0 | 3.6; 9.9 | 2.1 | 4.0 | | |
+| 0.25 each | 2.2; 5.7 | 0.9 | 4.6 | | |
+| 0.5 each | 3.1; 6.1 | 1.2 | 4.0 | 3.8; 9.4 | 5.3 |
+| 1 each, as before | 5.1; 8.9 | 1.8 | 3.2 | 6.0; 13 | 4.8 |
+| 2; 1; 2 | | | | 7.9; 15 | 4.7 |
+| 2; 2; 2 | | | | 10; 18 | 4.2 |
+
+Without timers, each event loop was 77 to 92% busy, which leaves no margin. So one factor from 0.25 to 2 scales all three (`BatchController`). It follows the
+highest of the node's share of `node.cores`, the machine's utilization, and the busiest event loop's. Raft's interval stops at 1, because reads wait for it: 2 raised their p50 from 2.2 to 3.4 ms.
+
+## Many cores
+
+Five nodes on 16 CPUs, with 37,500 writes/s and 30,000 reads/s. Cells are cores; each is one interval of 4 s.
+
+| `node.cores`; partition threads; client loops | Factor 1 | Factors 2; 1; 2, with every thread batching |
+|---|--:|--:|
+| 3; 2; none | 6.8 | 6.7 |
+| 16; 8; 4 | 10.5 | 7.7 |
+| 16; 4; 1 | 9.3 | 7.1 |
+| 16; 8; none | 8.9 | 7.0 |
+
+Each further thread costs its wakeups, about 60 µs each with its cold caches. Client loops now poll between the consensus loop's polls, and there is one per five cores.
+The partition threads stay, because a catch-up and cache misses need them. The gain of the polling was not isolated.
+
+## Result
+
+Three alternating runs against 0.3.0, with 10 s each. The new build also has store format 3.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Spare CPUs, three nodes, 15,000 writes/s and 25,000 reads/s: write p50, ms | 6.2, 6.5, 6.1 | 2.7, 2.8, 3.3 |
+| Write p99; read p99, ms | 12 to 13; 6.8 to 7.4 | 6.9 to 8.6; 4.6 to 5.2 |
+| Cores | 2.7 to 3.0 | 4.0 to 4.4 |
+| The same with `--shared-connections`: read p99, ms | 12.1, 12.5, 12.7 | 7.7, 8.6, 7.2 |
+| Five nodes with `node.cores = 16` on 12 CPUs, 37,500 writes/s: µs per write | 212, 225, 211 | 202, 215, 234 |
+| Their write p50; p99, ms | 7.2 to 8.2; 18 to 21 | 8.8 to 11.3; 16 to 22 |
+
+**The busy case gained nothing**, although the table above promised a quarter, and its median rose. The cause is not known. The new format's cost was not
+separated, and in the spike every partition thread batched, whereas the product requires six tasks per interval.
+The next step is one worker that serves all partition queues, with others joining only while it is behind.
+
+## Waiting for a CPU
+
+The event loops and the log request time slices of 100 µs. In three pairs of intervals at 30,000 writes/s, read p99 went from 6.1 to 5.0, 6.0 to 4.4 and, without timers, 5.1 to 6.1 ms. So
+the gain is small in steady load; a catch-up was not measured. Short slices for the partition threads added nothing. A higher nice value for the compiler or the collector was rejected on paper:
+[it slowed restarts](node-failure.md) and [lengthened safepoints](node-cpu.md).
+
+## Not solved
+
+- **A cold start.** With `bench --warm-up 0s`, read p99 in the first 10 s was 0.5 to 0.95 s before this change, and the generator's own delay 88 ms. Each node compiled about 500 methods in the first second.
+  Six compiler threads instead of two gave 1.1 to 1.7 s, on a busy host. It needs a warm-up before the port opens, or an AOT cache with profiles.
+- **256 partitions** on 2 × 3 nodes at 3,000 writes/s took about 3.1 to 3.3 cores, and 24 took 2.5 to 2.9, on a busy machine. A third of the capacity was not reproduced; capacity was not measured.
+  The profile is flat: an entry holds one write, and the fixed costs are the sessions' ticks with the tombstone scan (5 to 6%), the control plane (7%) and Raft's tick (1 to 3%).
