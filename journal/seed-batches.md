@@ -1,0 +1,89 @@
+# Random seeds on copy-then-fork
+
+## The problem
+
+The target was 30,000 seeds with sink changes, restores and repeated promotions that pass on one commit. **It was not reached.**
+Each batch found something, was stopped, and was replaced by one on the fixed code. The batches together ran about 22,000 seeds.
+
+A seed costs about 1.5 CPU-seconds, so the target needs 12.5 core-hours after the last fix. A profile of 200 seeds showed no easy factor:
+the link's codec takes 17%, JSON 13%, the checkers 9% and garbage collection about 5%. All but the checkers is the server's own code.
+
+## Batches
+
+A seed replays only on its commit. Batches 2 to 6 ran on commits that were rebased afterwards, so the table names the nearest one before them in the history.
+Seeds were drawn in random order from the ranges. Over 90% are from the families 200M to 500M.
+
+| Batch | Commit | First seeds of the ranges | Run | Failed |
+|--:|---|---|--:|--:|
+| 1 | 9f703f85 | 100000000, 200000000, 400000000, 500000000, 500006000 | about 5,500, estimated | 17 |
+| 2 | after 90ce07fe | 220000000, 420000000, 520000000 | 921 | 0 |
+| 3 | the same, with more faults | 1000000, 221000000, 421000000, 521000000 | 542 | 2 |
+| 4 | after d2524824, store format 3 | 1000000, 222000000, 322000000, 422000000, 522000000 | 2,010 | 6 |
+| 5 | after f20754c0 | 2000000, 223000000, 323000000, 423000000, 523000000 | 4,756 | 18 |
+| 6 | after 7abcb670 | 3000000, 224000000, 324000000, 424000000, 524000000 | 4,684 | 12 |
+| 7 | 888e7c38 | 4000000, 125000000, 225000000, 325000000, 425000000, 525000000 | 1,672 | 3 |
+| 8 | 7296555f | 5000000, 126000000, 226000000, 326000000, 426000000, 526000000 | 2,372 | 3 |
+
+From batch 3 on, sites lose their disks far more often, and [four exemptions are narrower](checker-exemptions.md#the-review). So the rates do not compare with the first.
+
+## Wrong answers and losses
+
+These are fixed. Each has a scripted test that failed before its fix, except those marked †: there only the seed passes with the fix.
+
+| Seeds | Cause |
+|---|---|
+| 500000331, 522004446, 523007426 | A forced source with a blank or stale membership took an emptied sink for new, and admitted it with older values. It took three fixes: the first trusted voters' lists only, the second overlooked silent sites. |
+| 523006443 | An emptied site counted as reconciled, although a promotion had passed it while it was joining. |
+| 525008272† | The same, because it had been exact in an epoch above the restored one. |
+| 523003138, 523007075 | The last sink was promoted without force, although it lagged behind a removed source whose writes the lost source had served. |
+| 524008798, 525008141 | A source on disks from a time without sinks reused versions without a marker. |
+| 224000030, 224001277, 524002417, 524007234 | A waiting `lost-writes apply` outlasted later takeovers, and repeated their lost writes. `discard` would have dropped them. |
+| Found by a script on processes | An added third site was promoted by force with a majority, while a member that did not know of it could be promoted alone. |
+
+The first fix has a price. A sink that is really new needs `sink reset` if a forced promotion or a restore interrupts its first fullsync.
+Trusting the learner's own list was rejected, because it can have copied that from a stale site.
+
+## Wrong reports
+
+| Seeds | Cause |
+|---|---|
+| 100000008 | A sink kept its lag although it heard of a forced epoch below its promise. |
+| 500000628, 500006237, 500007446 | A source on older disks counted as complete when it heard of its own later epoch. |
+| 500007230 | A sink kept its lag when it followed a separate branch. An epoch now records its base, and one that skips a known epoch makes lag unknown. Flags at the commands missed a plain `sink add`. |
+| 224000616 | A joining sink kept the lag that a deposed source had given it. |
+| 500000551 | The end of `loss_window` omitted a window that some partitions inherit. |
+| 100000421, 500000635, 500006799 | A reset dropped the end of the site's own epoch, and another clock closed the window. |
+| 222000401, 424000562† | A window that only one partition knew started at that partition's fork. |
+
+## Stalls
+
+| Seeds | Cause |
+|---|---|
+| 100000154, 400000602, 400001311 | The source took a reset for done, after its own promotion or after the sink was emptied. |
+| 200000973, 524000927† | A candidate that heard of its removal became a source outside its own members. |
+| 522004068, 523002745, 523007467 | A learner refused the raises of its own source, which was no member. |
+| 523003568 | The source's status hid the reset that a joining site waited for. |
+| 421000216, 522003076 | A group that was first opened while the log was unreadable stayed damaged. |
+| 500006846 | A voter with a learner partition kept waiting for `sink reset`. |
+
+## False alarms
+
+[The exemptions](checker-exemptions.md) have the proofs.
+
+| Seeds | Cause |
+|---|---|
+| 500006524, 500007457 | A `sink reset` had a cause that the runbook did not count. |
+| 522000291, 423001430 | A joining sink holds states that it does not serve (rows 6 and 9). |
+| 523005215, 523007984, 523004339, 423000431, 323000023 | A `promote` started its drain late (row 24). The last three were matched by their timing only. |
+| 523001804, 524007343, 224000149, 226000976 | A removed site was promoted as one of two (row 2a). |
+| 522002866, 523004176, 523004278, 523007908 | A repair's tombstone; rows 13a, 19a and 13 |
+| 523007285, 424000301, 524007487 | The simulated operator ignored a refusal's advice, or waited for a node that had left. |
+| 221000529 | A node cannot start with an unreadable log and a full disk. The two are no longer injected together. |
+
+## Open
+
+| Seed | Cause |
+|---|---|
+| 526000898, 526003131 | A site has stored the removal of the site that later is the source, and its own source is emptied. It refuses the new source's connections, and `sink add --force` does not reach it. |
+| 425000246 | A promotion interrupts a site's first admission, and another site is emptied. Both then need `sink reset --force`, although the first has lost nothing. |
+| By reading | A source on older disks appends no marker if all sinks that those disks list answer and lag. A site that was added after the copy can then go back when it is added again. |
