@@ -13,7 +13,7 @@ inside a site, and no read of this release was wrong. Each find failed in one ru
 
 | Test | Size |
 |---|---|
-| Patched pairs of 100 bytes to 300 KB (binary, JSON and zlib), compared with a model in every read and at all six replicas | Over 860,000 writes and 1.1 million reads. Kills, pauses, emptied nodes, overflows, seeding, 8 promotions during a repair, and 25 transfers of differences. |
+| Patched pairs of 100 bytes to 300 KB (binary, JSON and zlib), compared with a model in every read and at all six replicas | 925,000 writes and 1.2 million reads. Kills, pauses, emptied nodes, overflows, seeding, 8 promotions during a repair, and 25 transfers of differences. |
 | Upgrades from 0.1.0, 0.2.0 and 0.3.0, killed with a lagging replica and a sink that was catching up | One each; 31 kills inside a migration |
 | Backups of 0.2.0 and 0.3.0 restored on three nodes | One each; the first with a kill inside its migration |
 | One partition below level 0, with overwrites and mass deletes | 18 kills, 1.0 million writes, 406,000 compared values; also three times on a disk without space |
@@ -22,13 +22,14 @@ inside a site, and no read of this release was wrong. Each find failed in one ru
 | Elections without a failure: idle, with values of 15 MB, and with pauses of 0.3 s | None in 35 s each |
 | `check --small-bounds`, once with forwarding | 20 kinds of faults, 848,000 successful operations |
 | Random failovers, forced promotions and restores with an independent recorder | 7 rounds, 731,000 values |
-| A removed sink that is added again after 36 restarts of the source | Nothing was listed or quarantined |
+| A removed sink that is added again after 36 and 68 restarts of the source | Nothing was listed or quarantined |
 
 ## Leads without a verdict
 
 - A replica that was down during the rollback of a repair needed all files in 5 of 6 transfers, as [expected](blind-followers.md#costs). It also logs 12 warnings that a row
   "does not match its checksum", although nothing is damaged. The cost with 9 GB partitions is not measured.
 - A node that refuses writes for lack of space keeps 520 MiB of log.
+- A node that was emptied soon after its site was restored logs an error that each partition "is damaged", because it lacks the restored files. It is then refilled correctly.
 - Sinks of 0.1.0 showed parts of transactions while that release was running. So that upgrade's reads were checked only after its fullsync.
 
 ## Not tested
