@@ -38,10 +38,37 @@ These are fixed. Each has a scripted test that failed before its fix, except tho
 | 523003138, 523007075 | The last sink was promoted without force, although it lagged behind a removed source whose writes the lost source had served. |
 | 524008798, 525008141 | A source on disks from a time without sinks reused versions without a marker. |
 | 224000030, 224001277, 524002417, 524007234 | A waiting `lost-writes apply` outlasted later takeovers, and repeated their lost writes. `discard` would have dropped them. |
+| By reading | A source on older disks appended no marker if all sinks that those disks list answered and lagged. [Three changes](#a-sink-that-older-disks-do-not-list) fix it. |
 | Found by a script on processes | An added third site was promoted by force with a majority, while a member that did not know of it could be promoted alone. |
 
 The first fix has a price. A sink that is really new needs `sink reset` if a forced promotion or a restore interrupts its first fullsync.
 Trusting the learner's own list was rejected, because it can have copied that from a stale site.
+
+### A sink that older disks do not list
+
+A site was added after the copy of the source's disks, and showed a write that the rollback lost. When it was added again, it went back.
+The first guess was that a marker after every outage is the whole fix. `JoiningSinkTest` showed two more causes.
+
+| Change | Without it |
+|---|---|
+| The source appends a marker after every outage. | After a switchover, nothing tells the lost write from the one with its version: only the former source knew the streams. |
+| A sink that moves its changes to a marker of its own also moves its stored shown position. | The source found the stream unknown, but a joining sink quarantined nothing. |
+| A sink keeps the markers of its diverged groups beyond the last 64. | Its own marker starts earliest, so a full history dropped it at once. Ordinary reboots now fill the history. |
+
+The cost of the marker, in simulated time: means of 5 reboots of a three-node source with one partition and one unreplicated write.
+
+| | Before | After |
+|---|--:|--:|
+| First acknowledged write, at a link latency of 75 ms | 600 ms | 600 ms |
+| That write reaches a sink | 712 ms | 804 ms |
+| Rise of `fullsync_count` per reboot, at that latency | 1 | 1 |
+| The same at the default latencies, where the closed session has finished its comparison | 1 | 2 |
+| History of a partition | 70 bytes | 36 more per reboot; 2,380 from 64 on |
+
+A pause of 3 s costs about as much. No status after a reboot showed `fullsync` or an unknown lag.
+
+One limit follows from reading, and has no test. Only the source of an epoch knows its streams. If 64 later markers have displaced the rollback's marker,
+and another site has become the source before the sink returns, nothing detects the rollback. Every outage now counts toward those 64.
 
 ## Wrong reports
 
@@ -86,4 +113,4 @@ Trusting the learner's own list was rejected, because it can have copied that fr
 |---|---|
 | 526000898, 526003131 | A site has stored the removal of the site that later is the source, and its own source is emptied. It refuses the new source's connections, and `sink add --force` does not reach it. |
 | 425000246 | A promotion interrupts a site's first admission, and another site is emptied. Both then need `sink reset --force`, although the first has lost nothing. |
-| By reading | A source on older disks appends no marker if all sinks that those disks list answer and lag. A site that was added after the copy can then go back when it is added again. |
+| By reading | A rollback stays undetected if [its marker is dropped](#a-sink-that-older-disks-do-not-list) and the source changes before the sink returns. |

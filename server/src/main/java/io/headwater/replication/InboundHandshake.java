@@ -97,7 +97,8 @@ final class InboundHandshake {
    */
   private History mergeHistory(History sourceHistory) {
     return LossWindows.recordPositions(
-        sourceHistory.mergeHistory(state.history), context.getPositions()::getPosition);
+        sourceHistory.mergeHistory(state.history, context.getPositions().listStoredBranchIds()),
+        context.getPositions()::getPosition);
   }
 
   /** A reset keeps the periods of its deployment: only this site knows when its own have ended. */

@@ -96,16 +96,15 @@ final class RestartBarrier {
     context.state().source.activeMillis = context.getClock().getWallTimeMillis();
     if (releasePending) {
       releasePending = false;
-      if (sinks.isEmpty() || !sinks.stream().allMatch(SinkTracker::hasAnswered)) {
-        appendMarker(sinks);
-      }
+      // Even if all sinks have answered: older disks do not list a sink that was added later.
+      appendMarker(sinks);
       // Each replica delays its reads until it has applied this state.
       context.commitState(() -> {});
     }
   }
 
   /**
-   * A silent, removed or reset sink may hold writes that these disks have lost, and whose versions
+   * A silent, unlisted or reset sink may hold writes that these disks have lost, and whose versions
    * are now assigned again. The marker tells the two apart. Sinks learn it from the next session,
    * before any such write.
    */

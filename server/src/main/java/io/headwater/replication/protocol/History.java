@@ -114,7 +114,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   public History appendBranch(Branch head) {
     List<Branch> extended = new ArrayList<>(branches);
     extended.add(head);
-    return new History(createdMillis, dropOldMarkers(extended), periods);
+    return new History(createdMillis, dropOldMarkers(extended, Set.of()), periods);
   }
 
   /** Returns this history with a marker at {@code position}, which is in the head. */
@@ -129,6 +129,11 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
    * one.
    */
   public History mergeHistory(History other) {
+    return mergeHistory(other, Set.of());
+  }
+
+  /** Like {@link #mergeHistory(History)}, but drops no marker of {@code retainedBranchIds}. */
+  public History mergeHistory(History other, Set<Integer> retainedBranchIds) {
     if (isEmpty()) {
       return other.mergePeriods(periods);
     }
@@ -137,7 +142,8 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
         branches.stream().map(own -> Map.entry(own.epoch, own.id)).collect(Collectors.toSet());
     merged.removeIf(branch -> identities.contains(Map.entry(branch.epoch, branch.id)));
     merged.addAll(branches);
-    return new History(createdMillis, dropOldMarkers(merged), periods).mergePeriods(other.periods);
+    return new History(createdMillis, dropOldMarkers(merged, retainedBranchIds), periods)
+        .mergePeriods(other.periods);
   }
 
   public History mergePeriods(Collection<SourcePeriod> otherPeriods) {
@@ -306,11 +312,12 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
     return first == null ? -1 : branches.indexOf(first);
   }
 
-  /** The head stays. */
-  private static List<Branch> dropOldMarkers(List<Branch> branches) {
+  /** The head and {@code retainedBranchIds} stay. */
+  private static List<Branch> dropOldMarkers(
+      List<Branch> branches, Set<Integer> retainedBranchIds) {
     List<Branch> markers =
         branches.stream()
-            .filter(Branch::isMarker)
+            .filter(branch -> branch.isMarker() && !retainedBranchIds.contains(branch.id))
             .sorted(Comparator.comparing(Branch::getStart))
             .toList();
     List<Branch> dropped = markers.subList(0, Math.max(0, markers.size() - MAX_MARKER_COUNT));

@@ -11,7 +11,10 @@ import io.headwater.replication.protocol.SlotGroupMap;
 import io.headwater.replication.protocol.SourceTime;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +119,42 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
     var marker =
         new History.Branch(
             fork.epoch(), branchId, SlotGroupMap.createUniform(forkPosition), SourceTime.UNKNOWN);
+    Predicate<HistoryPosition> followsFork =
+        position -> position.getEpoch() == fork.epoch() && position.version().isAfter(fork);
     state.groups =
         SlotGroupMap.computeValues(
             slotGroup -> {
               GroupState group = state.groups.getValue(slotGroup);
-              Version version = getPosition(slotGroup).version();
-              return version.epoch() == fork.epoch() && version.isAfter(fork)
-                  ? new GroupState(
-                      new HistoryPosition(version, branchId),
-                      group.divergence(),
-                      group.inexact(),
-                      group.shownPosition(),
-                      group.tombstoneHorizon())
-                  : group;
+              HistoryPosition position = getPosition(slotGroup);
+              // A joining sink has stored its shown position, which decides on the quarantine.
+              HistoryPosition shown = group.shownPosition();
+              return new GroupState(
+                  followsFork.test(position)
+                      ? new HistoryPosition(position.version(), branchId)
+                      : group.position(),
+                  group.divergence(),
+                  group.inexact(),
+                  followsFork.test(shown) ? new HistoryPosition(shown.version(), branchId) : shown,
+                  group.tombstoneHorizon());
             });
     state.history =
         state.history.mergeHistory(
-            new History(state.history.createdMillis(), List.of(marker), List.of()));
+            new History(state.history.createdMillis(), List.of(marker), List.of()),
+            listStoredBranchIds());
+  }
+
+  /**
+   * Returns the branches of the positions that the coverage does not imply. If the history dropped
+   * one of them, its groups would no longer count as diverged.
+   */
+  public Set<Integer> listStoredBranchIds() {
+    return state
+        .groups
+        .listValues()
+        .map(GroupState::position)
+        .filter(Objects::nonNull)
+        .map(HistoryPosition::branchId)
+        .collect(Collectors.toSet());
   }
 
   /**

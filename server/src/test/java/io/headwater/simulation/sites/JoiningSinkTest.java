@@ -79,6 +79,39 @@ final class JoiningSinkTest {
     assertThat(sites.isDiverged(sites.siteB, key)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quarantinesWhatASourceHasLostWhileItsOnlyListedSinkLagged(boolean switchover) {
+    rollBackWriteOfAddedSink();
+    if (switchover) {
+      sites.switchSource(sites.siteA, sites.siteB);
+    }
+    sites.deployment.network.healAll();
+
+    assertKeyDivergesAfterAddition(switchover ? sites.siteB : sites.siteA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quarantinesWhatASourceHasLostAfterItsMarkerWasDropped(boolean joining) {
+    rollBackWriteOfAddedSink();
+    // A history keeps 64 markers.
+    for (int restartCount = 0; restartCount < 65; restartCount++) {
+      sites.siteA.nodes.forEach(SiteNode::losePower);
+      sites.runForSeconds(1);
+      sites.deployment.startNodes();
+      sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB);
+    }
+
+    if (joining) {
+      sites.removeSink(sites.siteA, sites.siteC, /* force= */ true);
+      sites.runForSeconds(2);
+    }
+    sites.deployment.network.healAll();
+
+    assertKeyDivergesAfterAddition(sites.siteA);
+  }
+
   @Test
   void lastSinkNeedsForceWhileItLacksWritesOfARemovedSource() {
     sites.dropMessages(sites.siteC, SourceMessage.class);
@@ -193,5 +226,31 @@ final class JoiningSinkTest {
     sites.isolateSite(sites.siteB);
     sites.addSink(sites.siteA, sites.siteC, force);
     sites.runForSeconds(8);
+  }
+
+  /**
+   * Returns site A to disks that do not list site C, and reassigns the version of a write of {@link
+   * #key} that only site C has received. Site B answers the restarted source.
+   */
+  private void rollBackWriteOfAddedSink() {
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.runForSeconds(2);
+    SiteDisks olderDisks = SiteDisks.copyDisks(sites.siteA);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    sites.replicateWrite(sites.siteA, key, sites.siteC);
+    sites.isolateSite(sites.siteC);
+    olderDisks.rollBack(sites.deployment);
+    sites.runForSeconds(1);
+    sites.deliverAllMessages();
+    sites.deployment.startNodes();
+    sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB);
+    sites.replicateWrite(sites.siteA, sites.getKey(2), sites.siteB);
+  }
+
+  private void assertKeyDivergesAfterAddition(Site source) {
+    sites.addSink(source, sites.siteC, /* force= */ false);
+    sites.runForSeconds(10);
+    assertThat(sites.isDiverged(sites.siteC, key)).isTrue();
   }
 }
