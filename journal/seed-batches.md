@@ -3,7 +3,7 @@
 ## The problem
 
 The target was 30,000 seeds with sink changes, restores and repeated promotions that pass on one commit. **It was not reached.**
-Each batch found something, was stopped, and was replaced by one on the fixed code. The batches together ran about 22,000 seeds.
+Each batch but the last was stopped, and was replaced by one on the fixed code. The batches together ran about 34,000 seeds.
 
 A seed costs about 1.5 CPU-seconds, so the target needs 12.5 core-hours after the last fix. A profile of 200 seeds showed no easy factor:
 the link's codec takes 17%, JSON 13%, the checkers 9% and garbage collection about 5%. All but the checkers is the server's own code.
@@ -11,7 +11,7 @@ the link's codec takes 17%, JSON 13%, the checkers 9% and garbage collection abo
 ## Batches
 
 A seed replays only on its commit. Batches 2 to 6 ran on commits that were rebased afterwards, so the table names the nearest one before them in the history.
-Seeds were drawn in random order from the ranges. Over 90% are from the families 200M to 500M.
+Batches 2 to 8 drew their seeds in random order from the ranges. Over 90% are from the families 200M to 500M.
 
 | Batch | Commit | First seeds of the ranges | Run | Failed |
 |--:|---|---|--:|--:|
@@ -23,6 +23,7 @@ Seeds were drawn in random order from the ranges. Over 90% are from the families
 | 6 | after 7abcb670 | 3000000, 224000000, 324000000, 424000000, 524000000 | 4,684 | 12 |
 | 7 | 888e7c38 | 4000000, 125000000, 225000000, 325000000, 425000000, 525000000 | 1,672 | 3 |
 | 8 | 7296555f | 5000000, 126000000, 226000000, 326000000, 426000000, 526000000 | 2,372 | 3 |
+| 9 | 182aedfb | 227000000, 227002000, 327000000, 427000000, 427002000, 527000000, 527002000, 527004000 | 12,000 | 4 |
 
 From batch 3 on, sites lose their disks far more often, and [four exemptions are narrower](checker-exemptions.md#the-review). So the rates do not compare with the first.
 
@@ -111,6 +112,9 @@ and another site has become the source before the sink returns, nothing detects 
 
 | Seed | Cause |
 |---|---|
+| 527001398 | Not diagnosed. `DurableLinearizableSource`: after a rollback and two promotions, the former source stores a delete that no client has sent. It resembles the false alarm of 522002866. |
+| 327000840 | Not diagnosed. `MajoritySourceWins`: a partition leaves a majority's epoch for an earlier one. |
+| 327000861, 527005130 | Not diagnosed. `LagNeverUnderstated`: a source reports a sink as complete that lacks a delete, and 67 pending writes instead of 74. |
 | 526000898, 526003131 | A site has stored the removal of the site that later is the source, and its own source is emptied. It refuses the new source's connections, and `sink add --force` does not reach it. |
 | 425000246 | A promotion interrupts a site's first admission, and another site is emptied. Both then need `sink reset --force`, although the first has lost nothing. |
 | By reading | A rollback stays undetected if [its marker is dropped](#a-sink-that-older-disks-do-not-list) and the source changes before the sink returns. |
