@@ -12,4 +12,9 @@ import io.headwater.record.Version;
  * @param maxVersion at or above the version of each of their records and tombstones
  */
 public record TreeSummary(
-    RecordHash hash, long keyCount, long subRowCount, long recordBytes, Version maxVersion) {}
+    RecordHash hash, long keyCount, long subRowCount, long recordBytes, Version maxVersion) {
+  /** Returns the number of keys and sub-rows, without tombstones. */
+  public long getRecordCount() {
+    return keyCount + subRowCount;
+  }
+}

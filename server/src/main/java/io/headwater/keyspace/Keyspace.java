@@ -73,8 +73,8 @@ public interface Keyspace {
 
   /**
    * Visits at least {@code minimumCount} keys, from {@code cursor} on, unless the partition ends or
-   * thousands of deleted or quarantined keys precede them. Only an operation submitted as a read
-   * may call this.
+   * thousands of sub-rows or deleted or quarantined keys precede them. Only an operation submitted
+   * as a read may call this.
    *
    * @param cursor a position below 2^32, which is the same on every replica; 0 for the first key
    * @return the next cursor, or 0 after the last key

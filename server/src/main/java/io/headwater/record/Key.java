@@ -13,8 +13,8 @@ import java.util.HexFormat;
  * A key and its 64-bit hash. Keys sort by unsigned hash, which is also their order on disk. The
  * hash's top 6 bits are the slot group, so only the other 58 are uniform.
  *
- * <p>A key with a suffix addresses a <i>sub-row</i> of the key without it, its owner. It has the
- * owner's hash, so it directly follows the owner. The <i>encoded key</i> is:
+ * <p>A key with a suffix addresses a <i>sub-row</i>, which no client can name. It has the slot of
+ * its bytes, and a hash of its own. The <i>encoded key</i> is:
  *
  * <pre>
  * varint key length | key | suffix
@@ -45,10 +45,8 @@ public final class Key implements Comparable<Key> {
   public Key(byte[] bytes) {
     this.bytes = bytes;
     this.suffix = NO_SUFFIX;
-    long slotGroup = Slots.computeSlot(bytes) % SLOT_GROUP_COUNT;
     this.hash =
-        (slotGroup << (Long.SIZE - SLOT_GROUP_BITS))
-            | (HASHER.hashBytesToLong(bytes) >>> SLOT_GROUP_BITS);
+        composeHash(Slots.computeSlot(bytes) % SLOT_GROUP_COUNT, HASHER.hashBytesToLong(bytes));
   }
 
   private Key(byte[] bytes, byte[] suffix, long hash) {
@@ -109,14 +107,20 @@ public final class Key implements Comparable<Key> {
         && Arrays.equals(buffer, keyEnd, end, suffix, 0, suffix.length);
   }
 
-  /** Returns the key of a sub-row of this key's owner. Takes ownership of {@code newSuffix}. */
+  /** Returns the key of a sub-row with this key's bytes. Takes ownership of {@code newSuffix}. */
   public Key withSuffix(byte[] newSuffix) {
     if (newSuffix.length == 0 || newSuffix.length > MAX_SUFFIX_BYTES) {
       throw new MalformedDataException(
           "a key suffix has %d bytes; expected 1 to %d"
               .formatted(newSuffix.length, MAX_SUFFIX_BYTES));
     }
-    return new Key(bytes, newSuffix, hash);
+    long fullHash =
+        HASHER.hashLongLongToLong(HASHER.hashBytesToLong(bytes), HASHER.hashBytesToLong(newSuffix));
+    return new Key(bytes, newSuffix, composeHash(getSlotGroup(), fullHash));
+  }
+
+  private static long composeHash(long slotGroup, long fullHash) {
+    return (slotGroup << (Long.SIZE - SLOT_GROUP_BITS)) | (fullHash >>> SLOT_GROUP_BITS);
   }
 
   /** Returns the suffix, which may be empty and which the caller must not modify. */
@@ -161,11 +165,6 @@ public final class Key implements Comparable<Key> {
     return hash;
   }
 
-  /** Returns a hash for caches and hash tables, which differs between the sub-rows of a key. */
-  public long getLookupHash() {
-    return hasSuffix() ? hash ^ HASHER.hashBytesToLong(suffix) : hash;
-  }
-
   @Override
   public int compareTo(Key other) {
     int order = Long.compareUnsigned(hash, other.hash);
@@ -189,7 +188,7 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int hashCode() {
-    return (int) getLookupHash();
+    return (int) hash;
   }
 
   /**

@@ -192,7 +192,7 @@ final class KeyRows {
   }
 
   private CacheShard getShard(Key key) {
-    return cache.getShard(key.getLookupHash());
+    return cache.getShard(key.getHash());
   }
 
   private @Nullable LoadedState readRows(EngineView view, Key key, boolean cacheUsed) {

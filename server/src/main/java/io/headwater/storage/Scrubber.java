@@ -171,9 +171,7 @@ public final class Scrubber {
           leafCount < candidates.getLeafCount() && byteCount < TASK_BYTES;
           leafCount++) {
         TreeSummary leaf = treeSnapshot.leaves().get(leafCount);
-        byteCount +=
-            leaf.recordBytes()
-                + (leaf.keyCount() + leaf.subRowCount()) * StateCursor.METADATA_BYTES;
+        byteCount += leaf.recordBytes() + leaf.getRecordCount() * StateCursor.METADATA_BYTES;
       }
       range = new LeafRange(candidates.start(), candidates.start() + leafCount);
       cursor = treeSnapshot.snapshot().openStateCursor(range);

@@ -57,12 +57,12 @@ class RowKeysTest {
   }
 
   @Test
-  void subRowSharesOnlyTheKeyHashWithItsOwner() {
+  void subRowSharesOnlyTheSlotGroupWithItsOwner() {
     Key owner = TestStores.createKey(1);
     Key subRow = owner.withSuffix(new byte[1]);
     List<Key> keys = List.of(owner, subRow, owner.withSuffix(new byte[2]));
-    assertThat(keys).map(Key::getHash).containsOnly(owner.getHash());
-    assertThat(keys).map(Key::getLookupHash).doesNotHaveDuplicates();
+    assertThat(keys).map(key -> key.getSlotGroup()).containsOnly(owner.getSlotGroup());
+    assertThat(keys).map(Key::getHash).doesNotHaveDuplicates();
     assertThat(List.of(owner, subRow, new Key(subRow.encodeKey())))
         .map(key -> RecordHash.computeHash(key, Version.ZERO, new byte[1]))
         .doesNotHaveDuplicates();

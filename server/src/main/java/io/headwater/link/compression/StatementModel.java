@@ -9,6 +9,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Version;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Codes statements: a byte of flags, the versions, the checksum, the key and the payload. */
 final class StatementModel {
@@ -25,6 +26,7 @@ final class StatementModel {
   private static final int HAS_CHECKSUM = 1 << 4;
   private static final int HAS_PAYLOAD = 1 << 5;
   private static final int IS_NEXT_VERSION = 1 << 6;
+  private static final int HAS_SUFFIX = 1 << 7;
 
   private static final int FLAGS_CONTEXT = 1;
   private static final int VERSION_CONTEXT = 2;
@@ -80,10 +82,7 @@ final class StatementModel {
     }
     Key key = statement.key();
     if ((flags & HAS_KEY) != 0) {
-      int context = Bytes.computeHash(KEY_CONTEXT, flags & KIND_MASK);
-      byte[] bytes = key == null ? UNKNOWN.payload() : key.getBytes();
-      bytes = content.codeBytes(context, budget.allowsKey(), bytes);
-      key = key == null ? new Key(bytes) : key;
+      key = codeKey(flags, key, budget);
     }
     byte[] payload = statement.payload();
     if ((flags & HAS_PAYLOAD) != 0) {
@@ -97,9 +96,20 @@ final class StatementModel {
     return new Statement(kind, key, version, base, checksum, payload, previousTransactional);
   }
 
+  /** {@code key} is null in a decoder. */
+  private Key codeKey(int flags, @Nullable Key key, WorkBudget budget) {
+    boolean hasSuffix = (flags & HAS_SUFFIX) != 0;
+    int context = Bytes.computeHash(KEY_CONTEXT, flags & (KIND_MASK | HAS_SUFFIX));
+    byte[] bytes = key == null ? UNKNOWN.payload() : hasSuffix ? key.encodeKey() : key.getBytes();
+    bytes = content.codeBytes(context, budget.allowsKey(), bytes);
+    return key != null ? key : hasSuffix ? Key.decodeKey(bytes, 0, bytes.length) : new Key(bytes);
+  }
+
   private static int computeFlags(Statement statement, Version previous) {
+    Key key = statement.key();
     return KINDS.indexOf(statement.kind())
-        | (statement.key() != null ? HAS_KEY : 0)
+        | (key != null ? HAS_KEY : 0)
+        | (key != null && key.hasSuffix() ? HAS_SUFFIX : 0)
         | (statement.baseVersion() != null ? HAS_BASE : 0)
         | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0)
         | (statement.payload().length > 0 ? HAS_PAYLOAD : 0)
@@ -154,6 +164,9 @@ final class StatementModel {
    * with the same prefix usually have similar values.
    */
   private static int computeFamily(Key key) {
+    if (key.hasSuffix()) {
+      return 2;
+    }
     int hash = 0;
     for (byte character : key.getBytes()) {
       if (!Bytes.isLetter(character)) {

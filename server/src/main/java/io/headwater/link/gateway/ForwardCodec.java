@@ -15,7 +15,7 @@ import java.util.OptionalInt;
  *
  * <pre>
  * packet:     partition:varint | sessionId:u64 | offset:varint | control:bytes | count:varint | statements
- * statement:  flags:u8 | [key:bytes] | version | [baseVersion] | [checksum:u32] | payload:bytes
+ * statement:  flags:u8 | [encoded key:bytes] | version | [baseVersion] | [checksum:u32] | payload:bytes
  * </pre>
  *
  * The low two bits of {@code flags} are the kind; the others tell which fields are present.
@@ -59,7 +59,7 @@ final class ForwardCodec {
             | (statement.checksum().isPresent() ? HAS_CHECKSUM : 0)
             | (statement.transactional() ? IS_TRANSACTIONAL : 0));
     if (key != null) {
-      writer.writeSizedBytes(key.getBytes());
+      key.writeTo(writer);
     }
     statement.version().writeTo(writer);
     if (baseVersion != null) {
@@ -74,7 +74,7 @@ final class ForwardCodec {
     if (flags >= 2 * IS_TRANSACTIONAL) {
       throw new MalformedDataException("forwarded statement has unknown flags=" + flags);
     }
-    Key key = (flags & HAS_KEY) != 0 ? new Key(reader.readSizedBytes()) : null;
+    Key key = (flags & HAS_KEY) != 0 ? Key.readFrom(reader) : null;
     Version version = Version.readFrom(reader);
     return new Statement(
         KINDS.get(flags & KIND_MASK),

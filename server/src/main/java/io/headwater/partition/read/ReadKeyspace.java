@@ -200,7 +200,7 @@ final class ReadKeyspace implements Keyspace {
               return false;
             }
             lastPrefix = prefix;
-            if (metadata.isTombstone()) {
+            if (metadata.isTombstone() || key.hasSuffix()) {
               skippedCount++;
             } else if (isQuarantined(key)) {
               skippedCount++;

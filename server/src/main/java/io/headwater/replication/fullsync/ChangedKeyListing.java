@@ -127,7 +127,7 @@ final class ChangedKeyListing {
       TreeSummary summary = store.summarizeLeaves(new LeafRange(leaf, leaf + 1));
       if (summary.maxVersion().isAfter(complete)) {
         changedLeaves.set(leaf);
-        keyCount += summary.keyCount() + 1;
+        keyCount += summary.getRecordCount() + 1;
       }
     }
     return keyCount;

@@ -104,7 +104,7 @@ final class DivergedKeyExchange {
       waitingPages.addFirst(new Page(page.range, List.of(keys.getLast()), page.onRangeRepaired));
     }
     TreeSummary summary = context.getStore().summarizeLeaves(page.range.getLeaves());
-    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.getRecordCount()));
     repairs.addKeys(
         page.range,
         keys.stream()

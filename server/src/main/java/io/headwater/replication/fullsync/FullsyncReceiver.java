@@ -111,12 +111,14 @@ public final class FullsyncReceiver {
   public void answerSketch(SourceMessage.Sketch sketch) {
     LeafRange leaves = sketch.range().keyHashes().getLeaves();
     TreeSummary summary = context.getStore().summarizeLeaves(leaves);
-    if (leaves.getLeafCount() > 1 && summary.keyCount() > 2 * SketchExchange.MAX_SKETCH_KEYS) {
+    if (leaves.getLeafCount() > 1
+        && summary.getRecordCount() > 2 * SketchExchange.MAX_SKETCH_KEYS) {
       channel.sendReply(
           SketchReader.declineSketch(
               sketch,
               0,
-              SketchReader.computePartCount(summary.keyCount(), SketchExchange.MAX_SKETCH_KEYS)));
+              SketchReader.computePartCount(
+                  summary.getRecordCount(), SketchExchange.MAX_SKETCH_KEYS)));
       return;
     }
     scope.readInBackground(

@@ -110,7 +110,7 @@ final class SketchExchange {
   }
 
   private long countKeys(int startLeaf, int endLeaf) {
-    return context.getStore().summarizeLeaves(new LeafRange(startLeaf, endLeaf)).keyCount();
+    return context.getStore().summarizeLeaves(new LeafRange(startLeaf, endLeaf)).getRecordCount();
   }
 
   boolean hasParts() {
@@ -141,7 +141,7 @@ final class SketchExchange {
               / 2;
     }
     TreeSummary summary = context.getStore().summarizeLeaves(keyHashes.getLeaves());
-    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.keyCount()));
+    int recordBytes = (int) (summary.recordBytes() / Math.max(1, summary.getRecordCount()));
     // A key that only the sink has is repaired without a record.
     Map<Key, Integer> recordBytesByKey = new TreeMap<>();
     sinkKeys.forEach(key -> recordBytesByKey.put(key, 0));

@@ -86,7 +86,7 @@ final class SketchReader {
   static long estimateScanBytes(SketchRange range, TreeSummary summary) {
     HashRange hashes = range.keyHashes();
     double share = hashes.computeLeafCount() / hashes.getLeaves().getLeafCount();
-    return (long) (share * (double) (summary.keyCount() * Fullsync.METADATA_BYTES_PER_KEY));
+    return (long) (share * (double) (summary.getRecordCount() * Fullsync.METADATA_BYTES_PER_KEY));
   }
 
   /** At a sink, answers {@code sketch}, whose leaves have {@code treeHash} here. */

@@ -233,7 +233,7 @@ public final class CacheShard {
 
   /** Equal keys of different owners differ in this value, so the owner need not be stored. */
   private static long computeIndexKey(int owner, Key key) {
-    return key.getLookupHash() + owner;
+    return key.getHash() + owner;
   }
 
   private int findEntry(int owner, Key key, int typeFlags) {

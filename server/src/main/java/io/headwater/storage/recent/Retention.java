@@ -33,9 +33,7 @@ record Retention(TreeSummary contents, Version neededPosition) {
    * Returns what remains of {@code segments} after the checkpoint that has written {@code added}.
    */
   List<Segment> appendSegment(List<Segment> segments, Segment added) {
-    long maxBytes =
-        Math.max(
-            MIN_BOUND_BYTES, BYTES_PER_STORED_KEY * (contents.keyCount() + contents.subRowCount()));
+    long maxBytes = Math.max(MIN_BOUND_BYTES, BYTES_PER_STORED_KEY * contents.getRecordCount());
     long maxNeededBytes =
         Math.max(
             NEEDED_BOUND_FACTOR * maxBytes, contents.recordBytes() / RECORD_BYTES_PER_NEEDED_BYTE);

@@ -50,7 +50,7 @@ final class RandomPackets {
     version = random.nextBoolean() ? version.getNext() : createVersion();
     return new Statement(
         KINDS.get(random.nextInt(KINDS.size())),
-        random.nextBoolean() ? null : new Key(createBytes(7)),
+        random.nextBoolean() ? null : createKey(),
         version,
         random.nextBoolean() ? null : createVersion(),
         random.nextBoolean() ? OptionalInt.empty() : OptionalInt.of(random.nextInt()),
@@ -91,5 +91,10 @@ final class RandomPackets {
 
   private byte[] createBytes(int maxLengthBits) {
     return RandomInputs.createBytes(random, random.nextInt(1 << random.nextInt(maxLengthBits)));
+  }
+
+  private Key createKey() {
+    var key = new Key(createBytes(7));
+    return key.getHash() % 4 == 0 ? key.withSuffix(new byte[] {1, (byte) key.getLeaf()}) : key;
   }
 }
