@@ -37,7 +37,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 |--:|---|---|---|
 | 1 | `NoRefusalWithoutForce` | Runs with either event | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
 | 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden`; a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
-| 2a | | An epoch without a majority, and its raises, at a removed site that has received no write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. |
+| 2a | | An epoch without a majority, and its raises, at a removed site that has received no write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. A key's initial absence is no write; a key that has received one has another last write, so ignoring it hides none. |
 | 3 | | After a restore, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
@@ -56,7 +56,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 15 | | The writes of a site whose disks were rolled back | It has forgotten writes, and may have forgotten its own fence. If no sink had them, the run is the same as one without them. |
 | 16 | | The end of a window on another site's clock, if its source has lost its disks | The source's last time was on those disks. |
 | 17 | | A reply that a fault delayed past the end, if the commit precedes it | A process can be paused between its last check and the `write` to the socket. |
-| 18 | `LagNeverUnderstated` | A source's report between the loss of a sink's disks and its first contact with the empty sink; its reports about a sink on older disks | During a cut, no message distinguishes such a sink from an intact one. The sink's own reports are checked. |
+| 18 | `LagNeverUnderstated` | A source's report between the loss of a sink's disks and its first contact with the empty sink; again after its own rollback to disks from before that contact; its reports about a sink on older disks | During a cut, no message distinguishes such a sink from an intact one. The sink's own reports are checked. |
 | 19 | | Writes that precede the rollback of their source | As row 15. |
 | 19a | | A sink's own report after the rollback of its disks, or of its last source's before its own promise, for an epoch that forked before that and that it has not streamed since | It, or that source, had promised that epoch, and has forgotten it. Its disks equal those of a sink that was never asked and whose lag still holds. Forgetting the lag at every promise would report 1970 in each switchover. |
 | 20 | | Clock jumps up to `ClockOffset.MAX_ERROR_MILLIS` | A process measures a jump by reading two clocks in turn, which has that error. The former tolerance for whole jumps is gone. |
@@ -98,8 +98,8 @@ branches there, so it compares counters and lists by value. A window is final on
 | `DiskFaults.loseSite` | It skipped most losses after a reset, a change of the members or another loss. It now skips only the loss of the last copy. Most wrong answers in [the batches](seed-batches.md) needed that. |
 | `LosslessHandover` | It fails if a handover neither drains nor copies (`InjectedBugTest`). |
 
-`SourceRecorder` ignores a tombstone in a batch that does not end as the source, if its version is that of a delete from before a rollback.
-A repair stamps an absent key with its group's purge horizon, which is the version of another key's delete. `ExactGroups` still checks the state.
+`SourceRecorder` ignores a tombstone in a batch that does not end as the source, if the site has stored it before in a batch that it began as a sink.
+A repair stamps an absent key with its group's tombstone horizon, which is the version of another key's write. `ExactGroups` still checks the state.
 
 ## What the first seeds found
 

@@ -68,9 +68,6 @@ The cost of the marker, in simulated time: means of 5 reboots of a three-node so
 
 A pause of 3 s costs about as much. No status after a reboot showed `fullsync` or an unknown lag.
 
-One limit follows from reading, and has no test. Only the source of an epoch knows its streams. If 64 later markers have displaced the rollback's marker,
-and another site has become the source before the sink returns, nothing detects the rollback. Every outage now counts toward those 64.
-
 ## Wrong reports
 
 | Seeds | Cause |
@@ -108,13 +105,29 @@ and another site has become the source before the sink returns, nothing detects 
 | 523007285, 424000301, 524007487 | The simulated operator ignored a refusal's advice, or waited for a node that had left. |
 | 221000529 | A node cannot start with an unreadable log and a full disk. The two are no longer injected together. |
 
-## Open
+## The failures of batches 7 to 9
 
-| Seed | Cause |
+| Seed | Verdict | Cause and change |
+|---|---|---|
+| 327000861 | Wrong report | A new source derives a sink's lag from the distance between two stamps of the former source. That source's clock was set back during a reboot, which no process can count. A stamp now names its run of the clock, and stamps of different runs give an unknown lag. |
+| By reading | Wrong answer | A dropped marker hid a rollback; see [below](#merged-markers). |
+| 526000898, 526003131 | Stall | A sink had stored the removal of the later source, and only its lost source could undo that. `sink add --force` at the sink now does. Accepting the connections of removed sites was rejected: such a site could then order a reset. |
+| 425000246 | Needless `--force` | A site crashed between the admission of its partitions and that of its metadata, and counted as emptied after the next promotion. Admitted partitions now prove the opposite. |
+| 327000840 | False alarm | The later of two majorities won, which is right. The checker dated the earlier promotion from a repeated `promote` that only waited for it. It now takes the first promise if that is earlier. |
+| 527001398 | False alarm | A replay applied a site's last writes and a later repair in one batch. The repair's tombstone had its group's horizon as its version, which can be that of any write. The checker now ignores exactly the tombstones that it has seen the site store as a sink, instead of any with the version of a rolled-back delete. |
+| 527005130 | False alarm | The source returned to disks from before its first contact with an emptied sink. Those equal the disks of a source that has never heard of the loss (row 18). |
+| 530000268 | Simulated operator | Two sites were installed again, and the source's configuration named only hosts that its sink had left. The operator now repeats `sink add`, as the manual says. |
+
+### Merged markers
+
+A history dropped its oldest marker beyond 64, and took positions on it for positions of the epoch's first branch. A sink that returned after that
+and after a change of source went back silently.
+
+| Option | Verdict |
 |---|---|
-| 527001398 | Not diagnosed. `DurableLinearizableSource`: after a rollback and two promotions, the former source stores a delete that no client has sent. It resembles the false alarm of 522002866. |
-| 327000840 | Not diagnosed. `MajoritySourceWins`: a partition leaves a majority's epoch for an earlier one. |
-| 327000861, 527005130 | Not diagnosed. `LagNeverUnderstated`: a source reports a sink as complete that lacks a delete, and 67 pending writes instead of 74. |
-| 526000898, 526003131 | A site has stored the removal of the site that later is the source, and its own source is emptied. It refuses the new source's connections, and `sink add --force` does not reach it. |
-| 425000246 | A promotion interrupts a site's first admission, and another site is emptied. Both then need `sink reset --force`, although the first has lost nothing. |
-| By reading | A rollback stays undetected if [its marker is dropped](#a-sink-that-older-disks-do-not-list) and the source changes before the sink returns. |
+| Keep all markers | 36 bytes per outage, forever, in each log entry of a sink |
+| Drop a marker once all sinks have confirmed it | Older disks do not list the sink that matters. |
+| Merge the oldest marker into its child, which takes its fork | Chosen. No lineage gains a position, so the error is always toward divergence. |
+
+A marker with writes is merged only after all listed sinks have passed it, so no member diverges by that. The history then grows while a member is absent.
+The price is paid by a removed site or a backup that is over 64 outages old: it lists the keys that have changed since.

@@ -97,7 +97,9 @@ final class InboundHandshake {
    */
   private History mergeHistory(History sourceHistory) {
     return LossWindows.recordPositions(
-        sourceHistory.mergeHistory(state.history, context.getPositions().listStoredBranchIds()),
+        sourceHistory
+            .mergeHistory(state.history)
+            .compactMarkers(context.getPositions().listReferencedBranchIds(), Version.ZERO),
         context.getPositions()::getPosition);
   }
 

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.partition.read.RestartReadGate;
+import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.runtime.Clock;
@@ -110,9 +111,15 @@ final class RestartBarrier {
    */
   void appendMarker(Collection<SinkTracker> sinks) {
     ReplicationState state = context.state();
+    Version position = context.getPendingState().getState().position();
+    Version confirmedPosition =
+        sinks.stream()
+            .map(sink -> sink.getRecord().completePosition)
+            .reduce(position, Version::min);
+    state.history = state.history.appendMarker(position, (int) context.createRandomId());
     state.history =
-        state.history.appendMarker(
-            context.getPendingState().getState().position(), (int) context.createRandomId());
+        state.history.compactMarkers(
+            context.getPositions().listReferencedBranchIds(), confirmedPosition);
     sinks.forEach(SinkTracker::closeSession);
   }
 

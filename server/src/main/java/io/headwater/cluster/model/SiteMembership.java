@@ -145,6 +145,14 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
     return site == null ? this : putSite(change.apply(site));
   }
 
+  /** Makes the removed site {@code name} a joining one, until any higher revision arrives. */
+  public SiteMembership suspendRemoval(String name) {
+    return new SiteMembership(
+        revision,
+        committedRevision,
+        updateSite(name, site -> site.withState(State.JOINING, site.changeRevision())).sites);
+  }
+
   /**
    * Gives {@code name} the {@code state}. If that changes the members, none of the others is
    * reconciled any more: one that misses the change may follow a site that is not a member.

@@ -116,14 +116,18 @@ record AdmissionRules(
 
   /**
    * Returns whether {@code site} may have forgotten what it has promised and served. That is not so
-   * if it was reset, or if only the reply to its admission in this epoch was lost.
+   * if it was reset, or if only the end of its admission is missing: the reply in this epoch, or
+   * the change of its metadata after that of its partitions.
    */
   private boolean hasLostDisks(SiteReport site) {
     SiteMember member = document.membership().findSite(site.site());
     if (member == null || member.incarnation() != site.incarnation()) {
       return !hasNeverVoted(site.site());
     }
+    boolean partitionsAdmitted =
+        site.partitions().exactEpoch() != Epochs.NONE && !site.partitions().hasLearner();
     return !site.voterState().resetAccepted()
+        && (site.isVoter() || !partitionsAdmitted)
         && (site.isVoter() || member.reconciledEpoch() != document.epoch());
   }
 

@@ -45,7 +45,8 @@ public final class SinkMembership {
    * once it is an exact copy. Returns the sinks.
    *
    * @param force whether it must follow even if it has promised a higher epoch, and becomes a
-   *     member without a majority for the previous change
+   *     member without a majority for the previous change. At a sink that has stored the removal of
+   *     {@code name}, it lets that site connect, so that its own {@code sink add --force} arrives.
    */
   public CompletableFuture<List<String>> addSink(
       String name, List<Address> linkAddresses, boolean force) {
@@ -98,6 +99,12 @@ public final class SinkMembership {
 
   private SiteMetadata inviteSite(SiteMetadata document, SiteEntry entry, boolean force) {
     String name = entry.name();
+    if (force
+        && !document.sourceSite().equals(context.getSiteName())
+        && !document.membership().isMember(name)
+        && document.findSite(name) != null) {
+      return document.putSite(entry).withMembership(document.membership().suspendRemoval(name));
+    }
     // Any empty site can be restored as the source, and must know its sinks before that.
     if (document.epoch() != Epochs.NONE || name.equals(context.getSiteName())) {
       requireOtherSite(document, name);

@@ -129,7 +129,7 @@ public final class PartitionRestore {
         SlotGroupMap.createUniform(
             GroupState.createExact(HistoryPosition.ZERO, backup.tombstoneHorizon()));
     state.sink.sourceTime =
-        new SourceTime(epoch, discardFutureTime(backup.completeThroughMillis()), 0);
+        new SourceTime(epoch, discardFutureTime(backup.completeThroughMillis()), 0, 0);
     // The gap keeps a sink from serving reads until a fullsync has compared it with its source.
     state.coverage.closeGap(LeafRange.ALL);
     state.coverage.openGap(LeafRange.ALL, backup.position());

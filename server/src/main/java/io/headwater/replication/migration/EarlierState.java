@@ -113,7 +113,7 @@ final class EarlierState {
         SlotGroupMap.createUniform(
             new GroupState(
                 inexact ? fork : null, null, inexact, HistoryPosition.ZERO, tombstoneHorizon));
-    state.sink.sourceTime = new SourceTime(fork.getEpoch(), lossStartMillis, 0);
+    state.sink.sourceTime = new SourceTime(fork.getEpoch(), lossStartMillis, 0, 0);
     state.takeover.ownEpochs.clear();
     state.source.clearSinks();
     return partition.withRole(PartitionRole.REJOINING, fork.version());
@@ -276,7 +276,7 @@ final class EarlierState {
   /** Times of a sink were on its own clock, which now stands for that of its source. */
   private void convertLossWindows() {
     long lastEpoch = state.history.getLastEpoch();
-    state.sink.sourceTime = new SourceTime(lastEpoch, state.sink.completeThroughMillis, 0);
+    state.sink.sourceTime = new SourceTime(lastEpoch, state.sink.completeThroughMillis, 0, 0);
     List<SourcePeriod> periods = new ArrayList<>();
     if (!state.history.isEmpty() && state.epoch == lastEpoch) {
       boolean first = lastEpoch == state.history.getRootEpoch();
@@ -312,7 +312,7 @@ final class EarlierState {
             takeover.epoch(),
             takeover.id(),
             takeover.forks(),
-            new SourceTime(fork.epoch(), startMillis, 0));
+            new SourceTime(fork.epoch(), startMillis, 0, 0));
     state.history =
         new History(
             state.history.createdMillis(),

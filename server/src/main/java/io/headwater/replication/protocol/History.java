@@ -7,7 +7,6 @@ import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record History(long createdMillis, List<Branch> branches, List<SourcePeriod> periods) {
   public static final History EMPTY = new History(0, List.of(), List.of());
-
-  /** Older markers are dropped, and then separate nothing. */
-  static final int MAX_MARKER_COUNT = 64;
 
   /**
    * Consecutive writes of one source. The first branch of an epoch starts at its fork. A later one
@@ -67,7 +63,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
           epoch, forks.listValues().mapToLong(HistoryPosition::getSequence).max().orElseThrow());
     }
 
-    private boolean hasIdentity(long otherEpoch, int otherId) {
+    boolean hasIdentity(long otherEpoch, int otherId) {
       return epoch == otherEpoch && id == otherId;
     }
   }
@@ -114,7 +110,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   public History appendBranch(Branch head) {
     List<Branch> extended = new ArrayList<>(branches);
     extended.add(head);
-    return new History(createdMillis, dropOldMarkers(extended, Set.of()), periods);
+    return new History(createdMillis, List.copyOf(extended), periods);
   }
 
   /** Returns this history with a marker at {@code position}, which is in the head. */
@@ -129,11 +125,7 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
    * one.
    */
   public History mergeHistory(History other) {
-    return mergeHistory(other, Set.of());
-  }
 
-  /** Like {@link #mergeHistory(History)}, but drops no marker of {@code retainedBranchIds}. */
-  public History mergeHistory(History other, Set<Integer> retainedBranchIds) {
     if (isEmpty()) {
       return other.mergePeriods(periods);
     }
@@ -142,8 +134,15 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
         branches.stream().map(own -> Map.entry(own.epoch, own.id)).collect(Collectors.toSet());
     merged.removeIf(branch -> identities.contains(Map.entry(branch.epoch, branch.id)));
     merged.addAll(branches);
-    return new History(createdMillis, dropOldMarkers(merged, retainedBranchIds), periods)
-        .mergePeriods(other.periods);
+    return new History(createdMillis, List.copyOf(merged), periods).mergePeriods(other.periods);
+  }
+
+  /** Returns this history with the result of {@link MarkerCompaction#compactBranches}. */
+  public History compactMarkers(Set<Integer> retainedBranchIds, Version confirmedPosition) {
+    return new History(
+        createdMillis,
+        MarkerCompaction.compactBranches(branches, retainedBranchIds, confirmedPosition),
+        periods);
   }
 
   public History mergePeriods(Collection<SourcePeriod> otherPeriods) {
@@ -296,8 +295,8 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
   }
 
   /**
-   * Returns the index of the branch of {@code position}, or -1. A position after a dropped marker
-   * counts as one of its epoch's first branch.
+   * Returns the index of the branch of {@code position}, or -1. A position on an unknown branch
+   * counts as one of its epoch's first branch, in which a lineage ends at its first marker.
    *
    * @param childIndex where the backward search starts, because a parent usually precedes its child
    */
@@ -310,19 +309,5 @@ public record History(long createdMillis, List<Branch> branches, List<SourcePeri
     }
     Branch first = findFirstBranch(position.getEpoch());
     return first == null ? -1 : branches.indexOf(first);
-  }
-
-  /** The head and {@code retainedBranchIds} stay. */
-  private static List<Branch> dropOldMarkers(
-      List<Branch> branches, Set<Integer> retainedBranchIds) {
-    List<Branch> markers =
-        branches.stream()
-            .filter(branch -> branch.isMarker() && !retainedBranchIds.contains(branch.id))
-            .sorted(Comparator.comparing(Branch::getStart))
-            .toList();
-    List<Branch> dropped = markers.subList(0, Math.max(0, markers.size() - MAX_MARKER_COUNT));
-    return branches.stream()
-        .filter(branch -> !dropped.contains(branch) || branch.equals(branches.getLast()))
-        .toList();
   }
 }

@@ -109,6 +109,7 @@ public sealed interface SourceMessage extends Message {
    * @param sourceMillis the stream also holds every write acknowledged before this time on the
    *     source's clock
    * @param backwardStepMillis see {@link SourceTime}
+   * @param clockId see {@link SourceTime}
    * @param periods those of the source's history; null if they are those of the session's previous
    *     mark
    */
@@ -118,6 +119,7 @@ public sealed interface SourceMessage extends Message {
       int confirmingSinksHash,
       long sourceMillis,
       long backwardStepMillis,
+      int clockId,
       @Nullable List<SourcePeriod> periods) {
     private static Mark readFrom(ByteReader reader) {
       return new Mark(
@@ -126,12 +128,13 @@ public sealed interface SourceMessage extends Message {
           reader.readInt(),
           reader.readVarint(),
           reader.readVarint(),
+          reader.readInt(),
           reader.readNullable(list -> list.readList(SourcePeriod::readFrom)));
     }
 
     private void writeTo(ByteWriter writer) {
       writer.writeVarint(probeMillis).writeVarint(confirmedDistance).writeInt(confirmingSinksHash);
-      writer.writeVarint(sourceMillis).writeVarint(backwardStepMillis);
+      writer.writeVarint(sourceMillis).writeVarint(backwardStepMillis).writeInt(clockId);
       writer.writeNullable(
           periods, (list, output) -> output.writeList(list, SourcePeriod::writeTo));
     }

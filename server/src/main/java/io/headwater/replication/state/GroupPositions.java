@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,19 +140,17 @@ public record GroupPositions(ReplicationState state, PartitionState partition) {
             });
     state.history =
         state.history.mergeHistory(
-            new History(state.history.createdMillis(), List.of(marker), List.of()),
-            listStoredBranchIds());
+            new History(state.history.createdMillis(), List.of(marker), List.of()));
   }
 
-  /**
-   * Returns the branches of the positions that the coverage does not imply. If the history dropped
-   * one of them, its groups would no longer count as diverged.
-   */
-  public Set<Integer> listStoredBranchIds() {
-    return state
-        .groups
-        .listValues()
-        .map(GroupState::position)
+  /** Returns the head, and the branches of the positions that the coverage does not imply. */
+  public Set<Integer> listReferencedBranchIds() {
+    return Stream.concat(
+            Stream.of(state.history.getHead()),
+            state
+                .groups
+                .listValues()
+                .flatMap(group -> Stream.of(group.position(), group.shownPosition())))
         .filter(Objects::nonNull)
         .map(HistoryPosition::branchId)
         .collect(Collectors.toSet());

@@ -91,7 +91,8 @@ public record LeaderContext(
     return new SourceTime(
         state.history.getLastEpoch(),
         getClock().getWallTimeMillis(),
-        state.clockOffset.backwardStepMillis());
+        state.clockOffset.backwardStepMillis(),
+        state.clockId);
   }
 
   public Clock getClock() {

@@ -7,6 +7,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.PeerClocks;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class ReplicationState {
 
   public SlotGroupMap<GroupState> groups = SlotGroupMap.createUniform(GroupState.EMPTY);
   public ClockOffset clockOffset = ClockOffset.UNKNOWN;
+
+  /** See {@link SourceTime#clockId}. */
+  public int clockId;
 
   /** The restore that is loading or has loaded this partition, or 0. */
   public long restoreId;
@@ -87,6 +91,7 @@ public final class ReplicationState {
     state.coverage = Coverage.readFrom(reader);
     state.groups = SlotGroupMap.readFrom(reader, GroupState::readFrom);
     state.clockOffset = ClockOffset.readFrom(reader);
+    state.clockId = reader.readInt();
     state.restoreId = reader.readLong();
     state.tableMigration =
         reader.readNullable(
@@ -114,7 +119,7 @@ public final class ReplicationState {
     coverage.writeTo(writer);
     groups.writeTo(writer, GroupState::writeTo);
     clockOffset.writeTo(writer);
-    writer.writeLong(restoreId);
+    writer.writeInt(clockId).writeLong(restoreId);
     writer.writeNullable(
         tableMigration,
         (migration, output) ->
@@ -209,6 +214,9 @@ public final class ReplicationState {
   public void compensateClockStep(Clock clock) {
     ClockOffset previous = clockOffset;
     clockOffset = previous.measureAgain(clock);
+    if (clockOffset.originId() != previous.originId()) {
+      clockId = (31 * clockId + Long.hashCode(clockOffset.originId())) & Integer.MAX_VALUE;
+    }
     long stepMillis = clockOffset.backwardStepMillis() - previous.backwardStepMillis();
     if (stepMillis == 0) {
       return;

@@ -129,7 +129,8 @@ public final class StreamReceiver {
     if (!state.coverage.hasGap() && position.epoch() == state.epoch) {
       if (listener.proposeCompleteThrough(time, batches.isEntryRequired())) {
         state.sink.sourceTime =
-            new SourceTime(position.epoch(), mark.sourceMillis(), mark.backwardStepMillis());
+            new SourceTime(
+                position.epoch(), mark.sourceMillis(), mark.backwardStepMillis(), mark.clockId());
         state.sink.sourceClockLeadMillis = Math.max(0, mark.sourceMillis() - time.wallMillis());
         batches.requireEntry();
       }

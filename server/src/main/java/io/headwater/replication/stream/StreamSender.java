@@ -318,6 +318,7 @@ public final class StreamSender implements RepairStream {
             known ? SinkSets.listCompleteSinks(context.state(), confirmed) : Set.of()),
         reached.time.wallMillis(),
         reached.time.backwardStepMillis(),
+        reached.time.clockId(),
         takeChangedPeriods());
   }
 

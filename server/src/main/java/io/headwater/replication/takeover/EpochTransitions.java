@@ -242,7 +242,8 @@ public final class EpochTransitions {
                         new SourceTime(
                             time.epoch(),
                             sink.getValue().completeThroughMillis,
-                            time.backwardStepMillis())))
+                            time.backwardStepMillis(),
+                            time.clockId())))
             .toList();
     if (state.source.isBehindSink()) {
       state.learner = true;

@@ -89,7 +89,7 @@ final class InheritedProgress {
   /** Converts {@code time} to this site's clock by its distance from the candidate's own time. */
   private long convertTime(SourceTime time) {
     SourceTime own = state.sink.sourceTime;
-    if (time.epoch() != own.epoch() || time.wallMillis() == 0) {
+    if (time.epoch() != own.epoch() || time.clockId() != own.clockId() || time.wallMillis() == 0) {
       return 0;
     }
     return Math.max(

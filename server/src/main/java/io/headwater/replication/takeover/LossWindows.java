@@ -205,7 +205,7 @@ public final class LossWindows {
       SourcePeriod period, SourceTime forkTime, long takeoverEpoch, long promotionMillis) {
     SourceTime start =
         forkTime.wallMillis() == 0 || period.rolledBack()
-            ? new SourceTime(period.epoch(), period.startMillis(), 0)
+            ? new SourceTime(period.epoch(), period.startMillis(), 0, 0)
             : forkTime;
     long stepMillis = Math.max(0, period.backwardStepMillis() - start.backwardStepMillis());
     long startMillis = Watermark.subtractClockStep(start.wallMillis(), stepMillis);
@@ -304,7 +304,8 @@ public final class LossWindows {
     return new SourceTime(
         latest.epoch(),
         Watermark.subtractClockStep(latest.wallMillis(), leadMillis),
-        latest.backwardStepMillis());
+        latest.backwardStepMillis(),
+        latest.clockId());
   }
 
   /**

@@ -77,7 +77,8 @@ public record PartitionAnswer(
             ? new SourceTime(
                 durable.history.getLastEpoch(),
                 context.getClock().getWallTimeMillis(),
-                durable.clockOffset.backwardStepMillis())
+                durable.clockOffset.backwardStepMillis(),
+                durable.clockId)
             : durable.sink.sourceTime,
         source ? 0 : durable.sink.sourceClockLeadMillis,
         durable.takeover.formerSinks);

@@ -80,7 +80,7 @@ class EarlierStateTest {
     assertThat(positions.getShownPosition(0).version()).isEqualTo(FORK);
     // Store format 1 had other leaves, so its gap extends to all groups.
     assertThat(positions.state().groups.getValue(1).inexact()).isEqualTo(release.equals("0.1.0"));
-    assertThat(positions.state().sink.sourceTime).isEqualTo(new SourceTime(1, 5000, 0));
+    assertThat(positions.state().sink.sourceTime).isEqualTo(new SourceTime(1, 5000, 0, 0));
   }
 
   @ParameterizedTest

@@ -134,25 +134,56 @@ class HistoryTest {
   }
 
   @Test
-  void dropsTheOldestMarkersAndKeepsTheirPositions() {
-    History history = root;
-    for (int index = 1; index <= 2 * History.MAX_MARKER_COUNT; index++) {
-      history = history.appendMarker(new Version(1, 10L * index), index);
-    }
+  void mergedMarkersContainNoPositionThatARollbackHasLost() {
+    History history = appendMarkers(10, new Version(1, Long.MAX_VALUE));
 
-    assertThat(history.branches()).hasSize(1 + History.MAX_MARKER_COUNT);
-    assertThat(
-            history.containsPosition(
-                0, history.getHead(), new HistoryPosition(new Version(1, 15), 1)))
-        .isTrue();
-    assertThat(
-            history.containsPosition(
-                0, history.getHead(), new HistoryPosition(new Version(1, 1005), 100)))
-        .isTrue();
-    assertThat(
-            history.containsPosition(
-                0, history.getHead(), new HistoryPosition(new Version(1, 1015), 100)))
-        .isFalse();
+    assertThat(history.branches()).hasSize(1 + MarkerCompaction.MAX_MARKER_COUNT);
+    assertThat(history.containsVersion(0, new Version(1, 15))).isTrue();
+    assertThat(containsPosition(history, 10, root.getHead().branchId())).isTrue();
+    assertThat(containsPosition(history, 11, root.getHead().branchId())).isFalse();
+    assertThat(containsPosition(history, 25, 1)).isFalse();
+    assertThat(containsPosition(history, 1005, 100)).isTrue();
+    assertThat(containsPosition(history, 1015, 100)).isFalse();
+  }
+
+  @Test
+  void keepsTheMarkersThatASinkHasNotPassed() {
+    History history = appendMarkers(10, new Version(1, 30));
+
+    assertThat(containsPosition(history, 30, 2)).isTrue();
+    assertThat(history.branches()).hasSize(2 * MarkerCompaction.MAX_MARKER_COUNT);
+  }
+
+  @Test
+  void mergesMarkersWithoutWritesWhileASinkIsAbsent() {
+    assertThat(appendMarkers(0, Version.ZERO).branches())
+        .hasSize(1 + MarkerCompaction.MAX_MARKER_COUNT);
+  }
+
+  @Test
+  void sinkDropsTheMarkersThatItsSourceHasMerged() {
+    History source = appendMarkers(10, new Version(1, Long.MAX_VALUE));
+    History sink = root.appendMarker(new Version(1, 10), 1);
+
+    assertThat(source.mergeHistory(sink).compactMarkers(Set.of(), Version.ZERO)).isEqualTo(source);
+    assertThat(source.mergeHistory(sink).compactMarkers(Set.of(1), Version.ZERO).branches())
+        .containsAll(sink.branches());
+  }
+
+  private History appendMarkers(long writesPerMarker, Version confirmedPosition) {
+    History history = root;
+    for (int index = 1; index <= 2 * MarkerCompaction.MAX_MARKER_COUNT; index++) {
+      history =
+          history
+              .appendMarker(new Version(1, writesPerMarker * index), index)
+              .compactMarkers(Set.of(), confirmedPosition);
+    }
+    return history;
+  }
+
+  private static boolean containsPosition(History history, long sequence, int branchId) {
+    return history.containsPosition(
+        0, history.getHead(), new HistoryPosition(new Version(1, sequence), branchId));
   }
 
   @Test

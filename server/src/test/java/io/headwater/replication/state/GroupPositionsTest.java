@@ -69,7 +69,9 @@ class GroupPositionsTest {
       state.sourceSite = "b";
       state.learner = random.nextBoolean();
       state.restoreId = random.nextLong();
-      state.sink.sourceTime = new SourceTime(1, random.nextLong(1L << 45), random.nextInt(9));
+      state.sink.sourceTime =
+          new SourceTime(
+              1, random.nextLong(1L << 45), random.nextInt(9), random.nextInt(Integer.MAX_VALUE));
       state.sink.sourceClockLeadMillis = random.nextInt(1000);
       state.sink.heldGroups.put(3, new HistoryPosition(new Version(2, 5), 4));
       state.takeover.ownEpochs.add(random.nextLong());

@@ -289,7 +289,7 @@ class DonorSelectionTest {
 
   @Test
   void answerSurvivesItsJsonEncoding() {
-    var time = new SourceTime(1, 5000, 3);
+    var time = new SourceTime(1, 5000, 3, 3);
     var answer =
         new PartitionAnswer(
             EPOCH,

@@ -34,13 +34,13 @@ class LossWindowsTest {
                   2,
                   0,
                   SlotGroupMap.createUniform(createPosition(1, 10)),
-                  new SourceTime(1, 200, 0)))
+                  new SourceTime(1, 200, 0, 0)))
           .mergePeriods(
               List.of(SourcePeriod.createOpen(1, "a", 100), SourcePeriod.createOpen(2, "b", 500)));
 
   @Test
   void ignoresTheTimeOfAStateThatARepairHasReplaced() {
-    assertThat(listWindowStarts(_ -> createPosition(2, 12), new SourceTime(1, 400, 0)))
+    assertThat(listWindowStarts(_ -> createPosition(2, 12), new SourceTime(1, 400, 0, 0)))
         .isEqualTo(Map.of(1L, 200L, 2L, 500L));
   }
 
@@ -49,7 +49,7 @@ class LossWindowsTest {
     assertThat(
             listWindowStarts(
                 slotGroup -> slotGroup == 5 ? createPosition(2, 12) : createPosition(1, 30),
-                new SourceTime(1, 400, 0)))
+                new SourceTime(1, 400, 0, 0)))
         .isEqualTo(Map.of(1L, 200L, 2L, 500L));
   }
 
@@ -61,7 +61,7 @@ class LossWindowsTest {
 
   @Test
   void startsTheWindowOfAnOmittedEpochWithThatEpoch() {
-    assertThat(listWindowStarts(_ -> createPosition(1, 30), new SourceTime(1, 400, 0)))
+    assertThat(listWindowStarts(_ -> createPosition(1, 30), new SourceTime(1, 400, 0, 0)))
         .isEqualTo(Map.of(1L, 400L, 2L, 500L));
   }
 
@@ -78,7 +78,7 @@ class LossWindowsTest {
     for (int epoch = 1; epoch <= epochCount; epoch++) {
       branches.add(
           new History.Branch(epoch, 0, SlotGroupMap.createUniform(fork), SourceTime.UNKNOWN));
-      periods.add(SourcePeriod.createClosed("a", new SourceTime(epoch, epoch, 0), epoch));
+      periods.add(SourcePeriod.createClosed("a", new SourceTime(epoch, epoch, 0, 0), epoch));
       fork = createPosition(epoch, epoch);
     }
 

@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.replication.protocol.SourceMessage;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -198,5 +199,22 @@ final class ClockStepTest {
 
   private double getSinkLagSeconds() {
     return sites.getStatus(sites.siteB).upstream().lagSeconds();
+  }
+
+  @Test
+  void stepDuringARebootOfTheFormerSourceHidesNoLag() {
+    writeDuringOutage(1);
+    SiteNode node = sites.findLeader(sites.siteA);
+    node.losePower();
+    node.jumpClock(STEP_MILLIS);
+    node.startProcess();
+    sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteC);
+    sites.runForSeconds(2);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.promoteSite(sites.siteC, 0);
+
+    assertThat(sites.getSinkProgress(sites.siteC, sites.siteB).lagSeconds())
+        .isGreaterThan(OUTAGE_SECONDS);
   }
 }

@@ -93,15 +93,9 @@ final class JoiningSinkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void quarantinesWhatASourceHasLostAfterItsMarkerWasDropped(boolean joining) {
+  void quarantinesWhatASourceHasLostAfterItsMarkerWasMerged(boolean joining) {
     rollBackWriteOfAddedSink();
-    // A history keeps 64 markers.
-    for (int restartCount = 0; restartCount < 65; restartCount++) {
-      sites.siteA.nodes.forEach(SiteNode::losePower);
-      sites.runForSeconds(1);
-      sites.deployment.startNodes();
-      sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB);
-    }
+    restartSourceBeyondMarkerLimit();
 
     if (joining) {
       sites.removeSink(sites.siteA, sites.siteC, /* force= */ true);
@@ -110,6 +104,32 @@ final class JoiningSinkTest {
     sites.deployment.network.healAll();
 
     assertKeyDivergesAfterAddition(sites.siteA);
+  }
+
+  @Test
+  void quarantinesWhatAFormerSourceHasLostAfterItsMarkerWasMerged() {
+    rollBackWriteOfAddedSink();
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ true);
+    restartSourceBeyondMarkerLimit();
+    sites.switchSource(sites.siteA, sites.siteB);
+    sites.deployment.network.healAll();
+
+    assertKeyDivergesAfterAddition(sites.siteB);
+  }
+
+  @Test
+  void memberThatMissesManyOutagesOfItsSourceDoesNotDiverge() {
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.deployment.startNodes();
+    sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB, sites.siteC);
+    sites.isolateSite(sites.siteC);
+    restartSourceBeyondMarkerLimit();
+    sites.switchSource(sites.siteA, sites.siteB);
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+
+    assertThat(sites.listLostWrites(sites.siteC)).isEmpty();
+    assertThat(sites.isDiverged(sites.siteC, sites.getKey(1))).isFalse();
   }
 
   @Test
@@ -252,5 +272,15 @@ final class JoiningSinkTest {
     sites.addSink(source, sites.siteC, /* force= */ false);
     sites.runForSeconds(10);
     assertThat(sites.isDiverged(sites.siteC, key)).isTrue();
+  }
+
+  /** A history merges its markers beyond the last 64. */
+  private void restartSourceBeyondMarkerLimit() {
+    for (int restartCount = 0; restartCount < 70; restartCount++) {
+      sites.siteA.nodes.forEach(SiteNode::losePower);
+      sites.runForSeconds(1);
+      sites.deployment.startNodes();
+      sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB);
+    }
   }
 }

@@ -106,7 +106,8 @@ final class LagNeverUnderstated {
     PartitionLog sinkLog = partition.logs.get(sink.index);
     boolean restarted =
         sinkLog.state.getStreamEpoch() == epoch.epoch
-            && epochsAtRequest.get(sinkLog) == epoch.epoch;
+            && epochsAtRequest.get(sinkLog) == epoch.epoch
+            && !deployment.packets.emptySinks.isLossRolledBack(epoch, sink, requestNanos);
     // Without pending_writes, the report may repeat an earlier one of a leaderless partition.
     if (report.pendingWrites() != null
         && (restarted || deployment.packets.emptySinks.isLossKnown(epoch, sink, requestNanos))) {

@@ -9,6 +9,7 @@ import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -382,7 +383,8 @@ final class LearnerAdmissionTest {
     // The drain fails, so the source is not the first to promise.
     sites.dropMessages(sites.siteB, SourceMessage.class);
     sites.writeKey(sites.siteA, key);
-    sites.runForSeconds(5);
+    // For up to 12 s the link takes the new latency for congestion, and pauses the whole site.
+    sites.runForSeconds(15);
     var promotion = deployment.operator.forcePromotion(sites.siteB, 1);
     sites.waitUntilEpochEntered(sites.siteB, 2);
     sites.runForSeconds(0.15);
@@ -459,6 +461,42 @@ final class LearnerAdmissionTest {
     sites.runCommand(sites.siteA, site -> addSiteC(site, /* force= */ true));
 
     sites.waitUntil(() -> sites.getSinkStatus(sites.siteA, sites.siteC).member());
+  }
+
+  @Test
+  void forcedAdditionAtASinkLetsTheSiteConnectThatItsLostSourceHasRemoved() {
+    sites.isolateSite(sites.siteB);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ false);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ true);
+    sites.removeSink(sites.siteB, sites.siteC, /* force= */ true);
+    sites.deployment.network.healAll();
+    Operator operator = sites.deployment.operator;
+    assertThat(sites.requireRefusal(operator.addSink(sites.siteC, sites.siteB, /* force= */ false)))
+        .contains("site-c is a sink");
+
+    sites.addSink(sites.siteC, sites.siteB, /* force= */ true);
+    sites.addSink(sites.siteB, sites.siteC, /* force= */ true);
+
+    sites.waitUntilFollowing(sites.siteC, sites.siteB);
+    sites.replicateWrite(sites.siteB, sites.getKey(0), sites.siteC);
+  }
+
+  @Test
+  void siteThatCrashesAfterItsPartitionsWereAdmittedHasLostNoDisks() {
+    sites.wipeSite(sites.siteC);
+    SiteNode node = sites.siteC.nodes.getFirst();
+    while (!sites.getLog(sites.siteC).hasData) {
+      sites.deployment.simulator.runFor(Duration.ofNanos(20_000));
+    }
+    node.killProcess();
+    sites.switchSource(sites.siteA, sites.siteB);
+    sites.wipeSite(sites.siteA);
+    sites.runForSeconds(5);
+    node.startProcess();
+
+    sites.waitUntil(() -> sites.tryRead(sites.siteA, sites.getKey(0)));
   }
 
   @Test

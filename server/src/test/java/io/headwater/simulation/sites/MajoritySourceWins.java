@@ -17,6 +17,8 @@ final class MajoritySourceWins {
   /** By epoch, when its unforced promotion began. */
   private final Map<Long, Long> startTimesNanos = new HashMap<>();
 
+  private final Map<Long, Long> firstPromiseTimesNanos = new HashMap<>();
+
   MajoritySourceWins(CommitHistory history) {
     this.history = history;
   }
@@ -30,12 +32,15 @@ final class MajoritySourceWins {
         && epoch != null
         && epoch.source.site.equals(site)
         && epoch.forkNanos > startNanos) {
-      startTimesNanos.putIfAbsent(epoch.epoch, startNanos);
+      // A repeated command only waits for a candidacy that sites have promised before it.
+      startTimesNanos.putIfAbsent(
+          epoch.epoch, Math.min(startNanos, firstPromiseTimesNanos.get(epoch.epoch)));
     }
   }
 
   /** {@code log} is about to promise {@code epoch}. */
   void checkPromise(PartitionLog log, long epoch) {
+    firstPromiseTimesNanos.putIfAbsent(epoch, history.log.getNanoTime());
     PartitionHistory partition = history.partitions.get(log.partition);
     EpochHistory rival = partition.epochs.get(epoch);
     Long startNanos = startTimesNanos.get(log.position.epoch());

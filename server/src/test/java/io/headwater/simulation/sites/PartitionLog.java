@@ -1,9 +1,13 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.log.PartitionRole;
+import io.headwater.record.Key;
 import io.headwater.record.Version;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** What the replicas of one partition at one site have applied. */
 final class PartitionLog {
@@ -17,6 +21,12 @@ final class PartitionLog {
   final Long2IntOpenHashMap baseHashesByIndex = new Long2IntOpenHashMap();
 
   final UnappliedWrites unappliedWrites = new UnappliedWrites();
+
+  /**
+   * The tombstones that a replica has stored in a batch that it began as a sink. A repair gives an
+   * absent key the version of its group's tombstone horizon, which is no delete of that key.
+   */
+  final Set<Map.Entry<Key, Version>> receivedTombstones = new HashSet<>();
 
   /** The state at the highest index that any replica has applied, and three of its values. */
   ReplicaState state;

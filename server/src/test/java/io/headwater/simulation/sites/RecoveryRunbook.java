@@ -139,8 +139,16 @@ final class RecoveryRunbook {
       // A site that has removed the source refuses its connections.
       requireCause(hasMembershipChange(), "sink add", report.progress().cause());
       var _ = operator.awaitResult(operator.removeSink(source, sink, /* force= */ true));
-      runForcibly(force -> operator.addSink(findOwnSource(sink, statuses), source, force));
+      Site ownSource = findOwnSource(sink, statuses);
+      SiteStatus ownStatus = statuses.get(ownSource);
+      if (ownStatus != null && ownStatus.acceptingWrites()) {
+        runForcibly(force -> operator.addSink(ownSource, source, force));
+      } else {
+        var _ = operator.awaitResult(operator.addSink(sink, source, /* force= */ true));
+      }
       var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
+    } else if (isDue(sink, sink, findOutdatedAddresses(source, sink, report))) {
+      var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ false));
     } else if (isDue(source, sink, report.waiting())) {
       String cause = report.waiting().cause();
       switch (report.waiting().requiredCommand()) {
@@ -164,6 +172,14 @@ final class RecoveryRunbook {
         case PROMOTE -> promoteAnySite(report.waiting(), statuses);
       }
     }
+  }
+
+  /** A reinstalled source knows only the configured addresses, which its sink may have left. */
+  private static WaitCause findOutdatedAddresses(Site source, Site sink, SiteStatus.Sink report) {
+    String cause = report.progress().cause();
+    return sink.addressesReset && source.dataLossNanos >= 0 && cause.contains("is down")
+        ? new WaitCause(cause, WaitCause.Command.SINK_ADD_FORCE)
+        : null;
   }
 
   private Site findOwnSource(Site site, Map<Site, SiteStatus> statuses) {

@@ -35,6 +35,12 @@ final class Site {
   /** When all its nodes last rebooted with older copies of their disks, or -1. */
   long rollbackNanos = -1;
 
+  /** When the disks of the last rollback were copied. */
+  long rollbackCopyNanos = -1;
+
+  /** Whether the site was installed again on its first hosts, after it had used others. */
+  boolean addressesReset;
+
   /** When {@code lost-writes discard} and {@code lost-writes apply} may have acted here. */
   final CommandPeriod discardPeriod = new CommandPeriod();
 
@@ -92,6 +98,7 @@ final class Site {
 
   /** Gives the site its initial nodes, stopped and with empty disks. */
   void installNodes(Deployment deployment) {
+    addressesReset |= nextNodeId > initialNodeCount;
     joiningNode = null;
     for (nextNodeId = 0; nextNodeId < initialNodeCount; nextNodeId++) {
       nodes.add(new SiteNode(deployment, this, nextNodeId));

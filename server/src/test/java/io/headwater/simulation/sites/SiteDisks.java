@@ -3,10 +3,14 @@ package io.headwater.simulation.sites;
 import java.util.List;
 
 /** Copies of the disks of all nodes of {@code site}, from one moment. */
-record SiteDisks(Site site, List<SiteNode> nodes, List<SiteNode.DataDirectory> directories) {
+record SiteDisks(
+    Site site, List<SiteNode> nodes, List<SiteNode.DataDirectory> directories, long copyNanos) {
   static SiteDisks copyDisks(Site site) {
     return new SiteDisks(
-        site, List.copyOf(site.nodes), site.nodes.stream().map(SiteNode::copyData).toList());
+        site,
+        List.copyOf(site.nodes),
+        site.nodes.stream().map(SiteNode::copyData).toList(),
+        site.nodes.getFirst().getSimulatedNanos());
   }
 
   /** Returns whether the site still consists of the copied nodes. */
@@ -20,6 +24,7 @@ record SiteDisks(Site site, List<SiteNode> nodes, List<SiteNode.DataDirectory> d
     deployment.log.countEvent("rollbacks of a site");
     nodes.forEach(SiteNode::losePower);
     deployment.history.recordRollback(site);
+    site.rollbackCopyNanos = copyNanos;
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).restoreData(directories.get(index));
     }

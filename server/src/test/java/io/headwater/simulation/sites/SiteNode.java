@@ -262,4 +262,8 @@ final class SiteNode {
   public String toString() {
     return name;
   }
+
+  long getSimulatedNanos() {
+    return deployment.simulator.getNanoTime();
+  }
 }

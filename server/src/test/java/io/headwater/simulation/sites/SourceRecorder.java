@@ -60,6 +60,8 @@ final class SourceRecorder {
           && version.epoch() == currentEpoch.epoch
           && version.sequence() > currentSequence) {
         recordWrite(change, version);
+      } else if (currentEpoch == null && change.next().record() == null) {
+        log.receivedTombstones.add(Map.entry(change.key(), version));
       }
     }
     if (after.getRole() == PartitionRole.SOURCE) {
@@ -141,8 +143,10 @@ final class SourceRecorder {
     if (!endsAsSourceOf(version.epoch()) && key.writes.stream().anyMatch(isSameWrite)) {
       return;
     }
-    // The tombstone of such a repair can have the version of another key's purged delete.
-    if (!endsAsSourceOf(version.epoch()) && record == null && isRolledBackDelete(version)) {
+    // A replay can apply the site's last writes and a later repair in one batch.
+    if (!endsAsSourceOf(version.epoch())
+        && record == null
+        && log.receivedTombstones.contains(Map.entry(change.key(), version))) {
       return;
     }
     if (known != null) {
@@ -163,11 +167,6 @@ final class SourceRecorder {
     history.durability.checkWriteWasSubmitted(write);
     history.transactions.recordWrite(currentEpoch, write);
     key.writes.add(write);
-  }
-
-  private boolean isRolledBackDelete(Version version) {
-    SourceWrite write = currentEpoch.writesBySequence.get(version.sequence());
-    return write != null && write.record == null && write.precedesRollback();
   }
 
   /** The batch has reached {@code sequence} without a further write. */
