@@ -22,7 +22,7 @@ This one has the decisions within a partition. Unless a number or a seed is give
 | Question | Rejected | Chosen, and why |
 |---|---|---|
 | How to tell reassigned versions after a rollback of the disks | Stream identifiers in every answer. They describe one pair of sites, and a donor is any site. | A marker is a branch with a random identifier, and a position names its branch. One comparison of lineages then serves forks and rollbacks. |
-| How many markers | All. Each restart during a cut adds one. | The last 64. An older rollback is still detected by its stream identifier. |
+| How many markers | All. Each restart during a cut adds one. | The last 64. Older ones are [merged](seed-batches.md#merged-markers). |
 | A group's position | 64 stored positions, which every entry would change | The position that coverage already gives. Only a diverged or inexact group stores one. |
 | The tombstone horizon | One per partition. It was built first, and made absent keys of unaffected groups uncertain. | One per group |
 | The queue at a fork | Start a new one. Every switchover would then need a fullsync. | Keep it at a raise, and start it at the fork if all groups share that, so a sink at the fork continues without a gap. |
