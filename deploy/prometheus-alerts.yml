@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.site }} do not answer their peers."
           runbook: docs/runbooks.md#lost-disk
+      - alert: HeadwaterNodeDegraded
+        expr: headwater_node_leader_weight < 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is much slower than its peers; `status` names the resource."
+          runbook: docs/runbooks.md#slow-node
       - alert: HeadwaterScrapeFailing
         expr: up{job="headwater"} == 0
         for: 2m

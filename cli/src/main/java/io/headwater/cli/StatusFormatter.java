@@ -257,6 +257,9 @@ final class StatusFormatter {
     if (node.path("recovering_replica_count").asInt() > 0) {
       return "recovering " + node.path("recovering_replica_count").asInt();
     }
+    if (node.path("state").asText().equals("degraded")) {
+      return "degraded: slow " + node.path("slow_resource").asText().replace('_', ' ');
+    }
     if (node.path("corrupt_file").asBoolean()) {
       return "corrupt file";
     }

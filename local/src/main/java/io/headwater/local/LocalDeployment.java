@@ -68,7 +68,7 @@ public final class LocalDeployment {
           () -> {
             ManagedProcess.stopAll(getProcesses());
             for (LocalNode node : getNodes()) {
-              if (node.getIsolationFlag().isIsolated()) {
+              if (Files.exists(node.getIsolationFlag().file())) {
                 node.getIsolationFlag().setIsolated(false);
               }
             }
@@ -227,7 +227,12 @@ public final class LocalDeployment {
     getNode(name).getIsolationFlag().setIsolated(true);
   }
 
-  /** Ends the node's isolation, if any. */
+  /** Stalls the node's traffic with all other nodes for 120 of every 150 ms. */
+  public void slowNode(String name) throws IOException {
+    getNode(name).getIsolationFlag().setSlow();
+  }
+
+  /** Ends the node's isolation or slow network, if any. */
   public void reconnectNode(String name) throws IOException {
     getNode(name).getIsolationFlag().setIsolated(false);
   }

@@ -77,7 +77,12 @@ final class LocalNodeCommand {
     runForEach(selection, "Isolated", LocalDeployment::isolateNode);
   }
 
-  @Command(name = "reconnect", description = "End the isolation.")
+  @Command(name = "slow", description = "Delay the traffic with all other nodes by up to 0.14 s.")
+  void slowNodes(@Mixin Selection selection) throws IOException {
+    runForEach(selection, "Slowed", LocalDeployment::slowNode);
+  }
+
+  @Command(name = "reconnect", description = "End the isolation or the delay.")
   void reconnectNodes(@Mixin Selection selection) throws IOException {
     runForEach(selection, "Reconnected", LocalDeployment::reconnectNode);
   }

@@ -1,5 +1,7 @@
 package io.headwater.admin;
 
+import io.headwater.cluster.model.NodeHealth;
+import io.headwater.cluster.model.Resource;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.replication.state.ReplicationStatus.State;
@@ -63,6 +65,9 @@ final class MetricsExporter {
     for (SiteStatus.Node node : status.nodes()) {
       if (node.name().equals(nodeName) && node.report() != null) {
         addNode(samples, site.add("node", nodeName), node.report());
+      }
+      if (node.name().equals(nodeName) && node.health() != null) {
+        addHealth(samples, site.add("node", nodeName), node.health());
       }
     }
     addClients(samples, site.add("node", nodeName));
@@ -229,6 +234,18 @@ final class MetricsExporter {
         "sink_queue_overflows", "Queue overflows", labels, (double) sink.queueOverflowCount());
     samples.addGauge(
         "sink_fullsyncs", "Completed fullsyncs", labels, (double) sink.fullsyncCount());
+  }
+
+  private static void addHealth(Samples samples, Labels labels, NodeHealth health) {
+    samples.addGauge(
+        "node_leader_weight", "Below 1 while the node is degraded", labels, health.leaderWeight());
+    for (Resource resource : Resource.values()) {
+      samples.addGauge(
+          "node_delay_seconds",
+          "Mean delay of a probe in the last 10 s",
+          labels.add("resource", resource.getLabel()),
+          health.getDelaySeconds(resource));
+    }
   }
 
   private static void addNode(Samples samples, Labels labels, SiteStatus.NodeReport report) {

@@ -2,9 +2,11 @@ package io.headwater.cluster;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.leadership.LeaderBalancer;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.leadership.LeadershipObserver;
 import io.headwater.cluster.leadership.LocalLeadership;
+import io.headwater.cluster.leadership.NodeMonitor;
 import io.headwater.cluster.membership.MembershipController;
 import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.membership.MetadataDiscovery;
@@ -90,6 +92,8 @@ public final class ControlPlane {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final PeerClocks peerClocks;
+  private final LeaderBalancer balancer;
+  private final NodeMonitor monitor;
   private final LocalLeadership leadership;
   private final CallServer server;
   private final CallClient calls;
@@ -138,7 +142,9 @@ public final class ControlPlane {
             this::handleNewDocument);
     directory = new LeaderDirectory(context, metadata);
     peerClocks = new PeerClocks(context.clock());
-    leadership = new LocalLeadership(context, metadata, directory, node);
+    balancer = new LeaderBalancer(context, metadata, directory);
+    monitor = new NodeMonitor(context, directory, node);
+    leadership = new LocalLeadership(context, metadata, directory, balancer, monitor, node);
     server = new CallServer(context);
     calls =
         new CallClient(
@@ -375,7 +381,11 @@ public final class ControlPlane {
 
   private void receiveMessage(int senderNodeId, byte[] bytes) {
     ControlMessage message = ControlMessage.decode(bytes);
-    submitMessage(bytes, () -> handleMessage(senderNodeId, message));
+    if (message instanceof ControlMessage.Probe) {
+      handleMessage(senderNodeId, message);
+    } else {
+      submitMessage(bytes, () -> handleMessage(senderNodeId, message));
+    }
   }
 
   private void submitMessage(byte[] bytes, Runnable handler) {
@@ -397,10 +407,12 @@ public final class ControlPlane {
     switch (message) {
       case Heartbeat heartbeat -> {
         peerClocks.recordReading(heartbeat.clockOriginId(), heartbeat.nanoTime());
-        if (directory.handleAnnouncement(senderNodeId, heartbeat.announcement())) {
+        if (directory.handleHeartbeat(senderNodeId, heartbeat)) {
           schedulePublication();
         }
+        balancer.handleHeartbeat(senderNodeId, heartbeat);
       }
+      case ControlMessage.Probe probe -> monitor.handleProbe(senderNodeId, probe);
       case Request request -> server.handleRequest(senderNodeId, request);
       case ControlMessage.Lease lease -> calls.handleLease(senderNodeId, lease);
       case Response response -> calls.handleResponse(senderNodeId, response);
@@ -449,6 +461,8 @@ public final class ControlPlane {
     directory.expirePeers();
     publishState();
     server.expireExecutions();
+    monitor.handleTick(leadership.isReplaying());
+    balancer.handleTick();
     leadership.balanceLeaders();
     discovery.handleTick();
     replicas.reconcileReplicas();
@@ -484,6 +498,8 @@ public final class ControlPlane {
   /** A loaded leader delays its transfers for much longer than readiness should wait. */
   private boolean hasSettledLeader(int partition) {
     int leader = directory.findLeader(partition);
-    return leader == getPlacement().getPreferredLeader(partition) || directory.isLoaded(leader);
+    return leader
+            == balancer.getPreferredLeader(partition, getPlacement().replicas().get(partition))
+        || directory.isLoaded(leader);
   }
 }

@@ -52,6 +52,11 @@ public interface Operation {
     return true;
   }
 
+  /** Returns the number of client requests that the operation combines. */
+  default int getTaskCount() {
+    return 1;
+  }
+
   /** Returns the size of the arguments. */
   default long getArgumentBytes() {
     return 0;

@@ -236,6 +236,8 @@ public final class Node implements AutoCloseable {
             threads.createLogSyncScheduler(),
             threads.createLogIoPool()),
         store,
+        DiskReadProbe.startProbe(
+            directory.getStoreDirectory(), threads.createScheduler("disk-probe")),
         siteMarker,
         decorator.apply(threads.getNetwork()),
         new SecureRandom(),

@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,8 @@ public final class NodeCore implements KeyValueService {
   private final HostedReplicas replicas;
   private final NodeForwarder forwarder;
   private final StallMonitor stallMonitor;
+  private final DelayMonitor delayMonitor;
+  private final List<LongAdder> leaderRequestCounts;
   private volatile ReplicationConfig replicationConfig;
 
   /**
@@ -86,6 +89,9 @@ public final class NodeCore implements KeyValueService {
     this.resources = resources;
     this.config = config;
     stallMonitor = new StallMonitor(resources);
+    delayMonitor = new DelayMonitor(resources);
+    leaderRequestCounts =
+        Stream.generate(LongAdder::new).limit(config.cluster().partitionCount()).toList();
     Clock clock = resources.logEnvironment().clock();
     StoredMetadata stored = StoredMetadata.loadFrom(resources.store(), config.cluster().site());
     mesh =
@@ -190,7 +196,7 @@ public final class NodeCore implements KeyValueService {
   @Override
   public void submitReads(
       int partition, boolean followerAllowed, List<? extends Operation> operations) {
-    operationCount.add(operations.size());
+    countOperations(partition, followerAllowed, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitReads(followerAllowed, operations);
@@ -199,7 +205,7 @@ public final class NodeCore implements KeyValueService {
 
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
-    operationCount.add(operations.size());
+    countOperations(partition, /* followerAllowed= */ false, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitWrites(operations);
@@ -272,6 +278,18 @@ public final class NodeCore implements KeyValueService {
   /** Stops all Raft groups and closes the log. The schedulers must run until this completes. */
   public CompletableFuture<?> stopConsensus() {
     return raftHost.close();
+  }
+
+  private void countOperations(
+      int partition, boolean followerAllowed, List<? extends Operation> operations) {
+    operationCount.add(operations.size());
+    if (!followerAllowed) {
+      int requestCount = 0;
+      for (int index = 0; index < operations.size(); index++) {
+        requestCount += operations.get(index).getTaskCount();
+      }
+      leaderRequestCounts.get(partition).add(requestCount);
+    }
   }
 
   /** Returns the replica that may run {@code operations}, or fails them and returns null. */
@@ -424,6 +442,16 @@ public final class NodeCore implements KeyValueService {
     @Override
     public long getOperationCount() {
       return operationCount.sum();
+    }
+
+    @Override
+    public long getLeaderRequestCount(int partition) {
+      return leaderRequestCounts.get(partition).sum();
+    }
+
+    @Override
+    public Delays pollDelays() {
+      return delayMonitor.pollDelays();
     }
 
     @Override

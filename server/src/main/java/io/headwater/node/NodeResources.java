@@ -3,6 +3,7 @@ package io.headwater.node;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.BackgroundExecutor;
+import io.headwater.runtime.DelayMeter;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.Network;
@@ -24,6 +25,7 @@ public record NodeResources(
     RaftConfig raftConfig,
     LogEnvironment logEnvironment,
     NodeStore store,
+    DelayMeter diskReadDelays,
     SiteMarker siteMarker,
     Network network,
     RandomGenerator random,

@@ -12,7 +12,7 @@
  * @typedef {{name: string, zone: string, client_address: string, admin_address: string,
  *   reachable: boolean, refusal?: string, version?: string, leader_count?: number,
  *   replica_count?: number, recovering_replica_count?: number, disk_full?: boolean,
- *   write_failure?: string, corrupt_file?: boolean, links?: Link[]}} NodeStatus
+ *   write_failure?: string, corrupt_file?: boolean, slow_resource?: string, links?: Link[]}} NodeStatus
  * @typedef {{epoch: number, previous_source: string, lossless: boolean, revocable: boolean, complete_through?: string,
  *   loss_window: {start: string, end: string, source_fenced: boolean},
  *    unfenced_removed_sites?: {site: string, start: string}[]}} Promotion
@@ -187,6 +187,7 @@ function renderNodes(status, stale) {
     const state = stale || isBeyondView(status, node) ? createBadge("neutral", "unknown")
       : fault ? createBadge("error", fault.label)
       : node.recovering_replica_count ? createBadge("warning", "recovering")
+      : node.slow_resource ? createBadge("warning", "degraded")
       : createBadge("ok", "up");
     return createRow("td", [node.name === status.node ? `${node.name} (this node)` : createNodeLink(node), state,
       node.version ?? "–", node.zone || "–", node.client_address, String(node.leader_count ?? "–"),
@@ -225,6 +226,8 @@ function renderAlerts(status) {
   ]);
   const warnings = [
     ...(status.draining ? ["Writes are refused because a switchover is in progress."] : []),
+    ...status.nodes.flatMap(node => node.slow_resource
+      ? [`${node.name} is degraded (slow ${node.slow_resource.replace("_", " ")}), so other nodes lead its partitions.`] : []),
     ...describeUnresolvedKeys(status, "lost_write_count", "lost writes"),
     ...describeUnresolvedKeys(status, "conflict_count", "conflicts"),
     ...describeUnresolvedKeys(status, "quarantined_key_count", "lost writes that reads refuse"),

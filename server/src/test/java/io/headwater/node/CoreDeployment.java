@@ -14,6 +14,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Slots;
 import io.headwater.replication.state.ReplicationStatus.State;
+import io.headwater.runtime.DelayMeter;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
@@ -54,6 +55,7 @@ final class CoreDeployment {
     MemoryEngineProvider engine;
     NodeCore core;
     EngineNodeStore store;
+    DelayMeter diskReadDelays;
 
     /** Returns another host with a copy of this one's disks. */
     Host createCopy() {
@@ -164,6 +166,7 @@ final class CoreDeployment {
             process.createExecutor());
     host.store =
         new EngineNodeStore(host.engine, recordCacheBytes, host.engine.getWriteBufferBytes());
+    host.diskReadDelays = new DelayMeter(process.getClock());
     host.core =
         new NodeCore(
             NodeConfig.parse(getConfigText(name), Path.of("/simulated/node.toml")),
@@ -177,6 +180,7 @@ final class CoreDeployment {
                     process.createSyncScheduler(),
                     process.createExecutor()),
                 host.store,
+                host.diskReadDelays,
                 siteMarkers.computeIfAbsent(name, _ -> new SimulatedSiteMarker()),
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),

@@ -2,6 +2,7 @@ package io.headwater.simulation;
 
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.DelayMeter;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -147,6 +148,19 @@ public final class SimulatedProcess {
                 simulator.addToTrace(task.getAsLong());
               }
             });
+  }
+
+  /** Feeds {@code meter} with reads that take {@code readTime}, for {@code duration}. */
+  public void probeSlowDisk(DelayMeter meter, Duration readTime, Duration duration) {
+    if (duration.isPositive()) {
+      meter.beginProbe(Duration.ZERO);
+      runAfterNanos(
+          readTime.toNanos(),
+          () -> {
+            meter.endProbe();
+            probeSlowDisk(meter, readTime, duration.minus(readTime));
+          });
+    }
   }
 
   /** Drops all background tasks from now on. */

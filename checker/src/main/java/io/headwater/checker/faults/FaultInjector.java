@@ -68,6 +68,7 @@ public final class FaultInjector {
       case RESTART -> new NodeFaults(context).restartNodes();
       case PAUSE -> new NodeFaults(context).pauseNodes();
       case ISOLATE -> new NodeFaults(context).isolateNodes();
+      case SLOW_NODE -> new NodeFaults(context).slowNodes();
       case SITE_KILL -> killSites();
       case EMPTY_DISK -> new NodeFaults(context).emptyDisks();
       case OLD_DISK -> new NodeFaults(context).rollBackDisks(source);

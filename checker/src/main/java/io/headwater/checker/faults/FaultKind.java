@@ -10,6 +10,7 @@ public enum FaultKind {
   RESTART,
   PAUSE,
   ISOLATE,
+  SLOW_NODE,
   SITE_KILL,
   EMPTY_DISK,
   OLD_DISK,

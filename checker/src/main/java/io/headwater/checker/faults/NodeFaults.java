@@ -58,6 +58,28 @@ final class NodeFaults {
     applyToNodes(node -> deployment.reconnectNode(node.name()));
   }
 
+  /** Fails unless each slow node with two fast peers is reported and gives up its leaders. */
+  void slowNodes() throws IOException, InterruptedException {
+    applyToNodes(node -> deployment.slowNode(node.name()));
+    for (Site site : operator.sites()) {
+      if (site.clientAddresses().size() >= 3) {
+        operator.waitForStatus(
+            site,
+            status ->
+                status
+                    .required("nodes")
+                    .valueStream()
+                    .filter(node -> names.contains(node.required("name").asText()))
+                    .allMatch(
+                        node ->
+                            node.required("state").asText().equals("degraded")
+                                && node.required("leader_count").asInt() == 0));
+      }
+    }
+    context.sleepRandomly(0.5);
+    applyToNodes(node -> deployment.reconnectNode(node.name()));
+  }
+
   void emptyDisks() throws IOException, InterruptedException {
     damageDisks(DiskDamage::deleteData);
   }

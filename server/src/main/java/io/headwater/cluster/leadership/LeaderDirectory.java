@@ -4,9 +4,12 @@ import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.Move;
+import io.headwater.cluster.model.NodeHealth;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Claim;
+import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
+import io.headwater.cluster.rpc.ControlMessage.Measurements;
 import io.headwater.config.Address;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.RaftGroup;
@@ -29,7 +32,11 @@ public final class LeaderDirectory {
   /** Four announcement periods. */
   static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Peer(Announcement announcement, long expiryNanos) {}
+  private record Peer(Announcement announcement, Measurements measurements, long expiryNanos) {
+    boolean servesFollowerReads() {
+      return announcement.acceptsLeadership() && measurements.health().leaderWeight() > 0;
+    }
+  }
 
   private record Leader(int nodeId, long term, boolean serving) {}
 
@@ -79,6 +86,20 @@ public final class LeaderDirectory {
     return peer != null && peer.announcement().acceptsLeadership();
   }
 
+  /** Returns the reachable nodes in ascending order. */
+  List<Integer> listReachableNodes() {
+    return List.copyOf(livePeers.keySet());
+  }
+
+  Measurements getMeasurements(int nodeId) {
+    Peer peer = livePeers.get(nodeId);
+    return peer == null ? Measurements.NONE : peer.measurements();
+  }
+
+  public NodeHealth getHealth(int nodeId) {
+    return getMeasurements(nodeId).health();
+  }
+
   /** Returns whether {@code nodeId} has each needed link that {@code otherNodeId} has. */
   boolean hasAllLinksOf(int nodeId, int otherNodeId) {
     return listDisconnectedSites(otherNodeId).containsAll(listDisconnectedSites(nodeId));
@@ -94,11 +115,18 @@ public final class LeaderDirectory {
     return peer != null && peer.announcement().loaded();
   }
 
-  /** Records {@code announcement} and returns whether {@link #publishChanges} has work to do. */
-  public boolean handleAnnouncement(int nodeId, Announcement announcement) {
-    Peer previous =
-        livePeers.put(nodeId, new Peer(announcement, context.computeDeadline(LIVENESS_TIMEOUT)));
-    changed |= previous == null || !previous.announcement().equals(announcement);
+  /** Records {@code heartbeat} and returns whether {@link #publishChanges} has work to do. */
+  public boolean handleHeartbeat(int nodeId, Heartbeat heartbeat) {
+    var peer =
+        new Peer(
+            heartbeat.announcement(),
+            heartbeat.measurements(),
+            context.computeDeadline(LIVENESS_TIMEOUT));
+    Peer previous = livePeers.put(nodeId, peer);
+    changed |=
+        previous == null
+            || !previous.announcement().equals(peer.announcement())
+            || previous.servesFollowerReads() != peer.servesFollowerReads();
     return changed;
   }
 
@@ -155,11 +183,11 @@ public final class LeaderDirectory {
       if (move != null) {
         serving.remove(move.fromNodeId());
       }
-      // They also avoid a node that is stopping or replaying its log.
+      // They also avoid a node that is stopping, replaying its log or too slow to lead.
       serving.removeIf(
           nodeId -> {
             Peer peer = livePeers.get(nodeId);
-            return peer != null && !peer.announcement().acceptsLeadership();
+            return peer != null && !peer.servesFollowerReads();
           });
       if (nodes.containsKey(leader.nodeId())) {
         serving.add(leader.nodeId());

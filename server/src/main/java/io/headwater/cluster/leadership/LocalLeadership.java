@@ -61,7 +61,10 @@ public final class LocalLeadership {
    */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
 
-  /** Under load, a stopping node spreads its transfers over this time (journal/node-failure.md). */
+  /**
+   * Under load, a stopping, slow or busy node spreads its transfers over this time
+   * (journal/node-failure.md).
+   */
   private static final Duration HANDOVER_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration LOAD_SAMPLE_PERIOD = Duration.ofSeconds(1);
@@ -75,6 +78,8 @@ public final class LocalLeadership {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
+  private final LeaderBalancer balancer;
+  private final NodeMonitor monitor;
   private final LocalNode node;
   private final SortedMap<Integer, Long> termsByGroup = new TreeMap<>();
   private final Map<Integer, Long> transferTimesNanos = new HashMap<>();
@@ -95,7 +100,14 @@ public final class LocalLeadership {
   private boolean loaded;
 
   public LocalLeadership(
-      ControlContext context, MetadataGroup metadata, LeaderDirectory directory, LocalNode node) {
+      ControlContext context,
+      MetadataGroup metadata,
+      LeaderDirectory directory,
+      LeaderBalancer balancer,
+      NodeMonitor monitor,
+      LocalNode node) {
+    this.balancer = balancer;
+    this.monitor = monitor;
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
@@ -131,12 +143,13 @@ public final class LocalLeadership {
     }
     lastAnnouncement = announcement;
     nextAnnouncementNanos = context.computeDeadline(ANNOUNCEMENT_PERIOD);
-    directory.handleAnnouncement(context.getLocalNodeId(), announcement);
+    directory.handleHeartbeat(context.getLocalNodeId(), createHeartbeat(announcement));
     // This node's SCAN must cover a partition before other nodes name it as the owner.
     directory.publishChanges();
-    byte[] message =
-        new Heartbeat(announcement, context.clock().getOriginId(), context.clock().getNanoTime())
-            .encode();
+    // Only now does the directory name this node if it has just become the metadata leader.
+    Heartbeat heartbeat = createHeartbeat(announcement);
+    balancer.handleHeartbeat(context.getLocalNodeId(), heartbeat);
+    byte[] message = heartbeat.encode();
     for (int nodeId : metadata.getDocument().getNodeIds()) {
       if (nodeId != context.getLocalNodeId()) {
         context.network().send(nodeId, PeerNetwork.Channel.CONTROL, message);
@@ -162,8 +175,8 @@ public final class LocalLeadership {
           transferTimesNanos.remove(groupId);
         }
       } else if ((stopping || transferCount < MAX_TRANSFERS_PER_TICK)
-          && isTransferDue(groupId)
-          && tryReserveTransfer()) {
+          && isTransferDue(groupId, isUrgent(groupId, successor.get()))
+          && (isDegraded() || tryReserveTransfer())) {
         transferCount++;
         boolean repeated = extendBackoff(groupId);
         // A replica first completes its accepted writes, which a blocked thread never does.
@@ -199,6 +212,15 @@ public final class LocalLeadership {
   public boolean isReplaying() {
     return node.getReplicas().values().stream()
         .anyMatch(replica -> replica.getRaftGroup().getStatus().replaying());
+  }
+
+  private Heartbeat createHeartbeat(Announcement announcement) {
+    return new Heartbeat(
+        announcement,
+        monitor.getMeasurements(),
+        balancer.getAnnouncedAssignments(),
+        context.clock().getOriginId(),
+        context.clock().getNanoTime());
   }
 
   private void forgetDeletedReplicas() {
@@ -245,7 +267,11 @@ public final class LocalLeadership {
     boolean metadataGroup = groupId == SiteLayout.METADATA_GROUP_ID;
     List<Integer> target =
         metadataGroup ? voters : metadata.getDocument().layout().getTargetReplicas(groupId, voters);
-    int preferred = metadataGroup ? localNodeId : target.getFirst();
+    // The metadata leader plans all other leaders, so it must be fast itself.
+    int preferred =
+        metadataGroup
+            ? isDegraded() ? findHealthyNode(status.currentNodeIds(), voters) : localNodeId
+            : balancer.getPreferredLeader(groupId, target);
     if (preferred == localNodeId
         && !mustHandOver()
         && (metadataGroup || linkFailoverTimesNanos.isEmpty())) {
@@ -262,6 +288,7 @@ public final class LocalLeadership {
         mustHandOver() || (!target.contains(localNodeId) && voters.containsAll(target));
     List<Integer> connected =
         candidates.stream()
+            .filter(nodeId -> directory.getHealth(nodeId).leaderWeight() > 0)
             .filter(nodeId -> directory.hasAllLinksOf(nodeId, localNodeId))
             .filter(nodeId -> required || nodeId == preferred || isLinkFailoverDue(nodeId))
             .toList();
@@ -271,6 +298,24 @@ public final class LocalLeadership {
     }
     return Optional.of(
         eligible.contains(preferred) ? preferred : eligible.get(groupId % eligible.size()));
+  }
+
+  private boolean isDegraded() {
+    return monitor.getMeasurements().health().isDegraded();
+  }
+
+  /** Returns the local node if no other qualifies. */
+  private int findHealthyNode(List<Integer> currentNodeIds, List<Integer> voters) {
+    return currentNodeIds.stream()
+        .filter(nodeId -> voters.contains(nodeId) && directory.acceptsLeadership(nodeId))
+        .filter(nodeId -> !directory.getHealth(nodeId).isDegraded())
+        .findFirst()
+        .orElse(context.getLocalNodeId());
+  }
+
+  /** Returns whether the transfer relieves this node, and so cannot wait for a warm-up. */
+  private boolean isUrgent(int groupId, int successor) {
+    return isDegraded() || balancer.isAssigned(groupId, successor);
   }
 
   /** A source needs a link to each sink, and a sink only one to its source. */
@@ -324,17 +369,18 @@ public final class LocalLeadership {
     }
   }
 
-  private Duration computeTransferDelay(int groupId) {
+  private Duration computeTransferDelay(int groupId, boolean urgent) {
     double fraction = loaded ? (groupId * GOLDEN_RATIO) % 1 : 0;
-    return stopping
-        ? Duration.ofMillis((long) (fraction * HANDOVER_PERIOD.toMillis()))
-        : MIN_CURRENT_TIME.plusMillis((long) (fraction * WARM_UP_PERIOD.toMillis()));
+    Duration period = stopping || urgent ? HANDOVER_PERIOD : WARM_UP_PERIOD;
+    return (stopping ? Duration.ZERO : MIN_CURRENT_TIME)
+        .plusMillis((long) (fraction * period.toMillis()));
   }
 
-  private boolean isTransferDue(int groupId) {
+  private boolean isTransferDue(int groupId, boolean urgent) {
+    long deadlineNanos = context.computeDeadline(computeTransferDelay(groupId, urgent));
     long transferTimeNanos =
-        transferTimesNanos.computeIfAbsent(
-            groupId, _ -> context.computeDeadline(computeTransferDelay(groupId)));
+        transferTimesNanos.merge(
+            groupId, deadlineNanos, (old, next) -> urgent && next - old < 0 ? next : old);
     Backoff backoff = backoffs.get(groupId);
     return (isUnableToLead() || context.hasPassed(transferTimeNanos))
         && (backoff == null || context.hasPassed(backoff.endNanos()));

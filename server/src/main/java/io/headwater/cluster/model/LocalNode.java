@@ -57,6 +57,14 @@ public interface LocalNode {
    */
   record Settings(SortedMap<String, List<String>> linkAddresses, int maxReplicasPerNode) {}
 
+  /**
+   * Mean waiting times on this node.
+   *
+   * @param schedulingNanos for a CPU, also of a thread without other tasks
+   * @param queueingNanos for the threads that run requests
+   */
+  record Delays(long diskReadNanos, long logSyncNanos, long schedulingNanos, long queueingNanos) {}
+
   void applySettings(Settings settings);
 
   /** Records that this data directory is now the node's current one in the site {@code siteId}. */
@@ -84,6 +92,12 @@ public interface LocalNode {
 
   /** Returns the number of operations that clients have submitted since the start. */
   long getOperationCount();
+
+  /** Returns the number of requests for {@code partition} that only its leader may run. */
+  long getLeaderRequestCount(int partition);
+
+  /** Returns the means since the last call. */
+  Delays pollDelays();
 
   KeyValueService getKeyValueService();
 

@@ -138,15 +138,44 @@ public record SiteStatus(
    *
    * @param refusal why the node refuses the connections of the node that was asked, or null
    * @param report null if the node did not answer
+   * @param health null if the node did not answer
    */
   public record Node(
       String name,
       String zone,
       String clientAddress,
       String adminAddress,
+      NodeState state,
       boolean reachable,
       @Nullable String refusal,
-      @JsonUnwrapped @Nullable NodeReport report) {}
+      @JsonUnwrapped @Nullable NodeReport report,
+      @JsonUnwrapped @Nullable NodeHealth health) {}
+
+  /** The first of these that applies to a node. */
+  public enum NodeState {
+    UNREACHABLE,
+    WRITE_FAILURE,
+    DISK_FULL,
+    RECOVERING,
+    DEGRADED,
+    UP;
+
+    public static NodeState classifyNode(@Nullable NodeReport report, NodeHealth health) {
+      if (report == null) {
+        return UNREACHABLE;
+      }
+      if (report.writeFailure() != null) {
+        return WRITE_FAILURE;
+      }
+      if (report.diskFull()) {
+        return DISK_FULL;
+      }
+      if (report.recoveringReplicaCount() > 0) {
+        return RECOVERING;
+      }
+      return health.isDegraded() ? DEGRADED : UP;
+    }
+  }
 
   /**
    * What a node says about itself.

@@ -3,12 +3,19 @@ package io.headwater.cluster.rpc;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.cluster.model.NodeHealth;
+import io.headwater.cluster.model.Resource;
 import io.headwater.transport.PeerNetwork;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * A message on the control channel. Format 3: a version byte, a type byte, then the record's
- * components in order, in the encodings of {@link ByteWriter}.
+ * A message on the control channel. A version byte, a type byte, then the record's components in
+ * order, in the encodings of {@link ByteWriter}.
  */
 public sealed interface ControlMessage {
   int FORMAT_VERSION = 4;
@@ -30,9 +37,69 @@ public sealed interface ControlMessage {
       boolean loaded,
       List<String> disconnectedSites) {}
 
-  /** Shows that the sender is alive, and gives a reading of its monotonic clock. */
-  record Heartbeat(Announcement announcement, long clockOriginId, long nanoTime)
+  /**
+   * What a node has measured in its last sample.
+   *
+   * @param requestRates the requests per second of the partitions that it leads
+   */
+  record Measurements(NodeHealth health, SortedMap<Integer, Integer> requestRates) {
+    public static final Measurements NONE =
+        new Measurements(NodeHealth.UNMEASURED, Collections.emptySortedMap());
+
+    public long sumRequestRates() {
+      return requestRates.values().stream().mapToLong(rate -> rate).sum();
+    }
+
+    private void writeTo(ByteWriter writer) {
+      Resource slowResource = health.slowResource();
+      writer
+          .writeVarint(Math.round(100 * health.leaderWeight()))
+          .writeString(slowResource == null ? "" : slowResource.name())
+          .writeList(
+              List.copyOf(new TreeMap<>(health.delaySeconds()).entrySet()),
+              (delay, output) ->
+                  output
+                      .writeString(delay.getKey().name())
+                      .writeVarint((int) Math.rint(1e6 * delay.getValue())));
+      writeMap(requestRates, writer);
+    }
+
+    private static Measurements readFrom(ByteReader reader) {
+      double weight = Math.min(100, reader.readVarintAsInt()) / 100.0;
+      String slowResource = reader.readString();
+      Map<Resource, Double> delays = new EnumMap<>(Resource.class);
+      reader
+          .readList(
+              input ->
+                  Map.entry(
+                      parseConstant(Resource.class, input.readString()),
+                      input.readVarintAsInt() / 1e6))
+          .forEach(delay -> delays.put(delay.getKey(), delay.getValue()));
+      return new Measurements(
+          new NodeHealth(
+              weight,
+              slowResource.isEmpty() ? null : parseConstant(Resource.class, slowResource),
+              delays),
+          readMap(reader));
+    }
+  }
+
+  /**
+   * Shows that the sender is alive, and gives a reading of its monotonic clock.
+   *
+   * @param assignments from the metadata leader, the partitions whose preferred leader is not their
+   *     first replica, with that leader
+   */
+  record Heartbeat(
+      Announcement announcement,
+      Measurements measurements,
+      SortedMap<Integer, Integer> assignments,
+      long clockOriginId,
+      long nanoTime)
       implements ControlMessage {}
+
+  /** Measures a round trip. The {@code reply} repeats the reading of the sender's clock. */
+  record Probe(boolean reply, long clockOriginId, long nanoTime) implements ControlMessage {}
 
   /** Starts a procedure for each of {@code targets}, or asks how far it is. */
   record Request(
@@ -71,22 +138,28 @@ public sealed interface ControlMessage {
                   List<Claim> claims,
                   boolean loaded,
                   List<String> disconnectedSites),
+              Measurements measurements,
+              SortedMap<Integer, Integer> assignments,
               long clockOriginId,
-              long nanoTime) ->
-          writer
-              .writeByte(0)
-              .writeBoolean(acceptsLeadership)
-              .writeList(
-                  claims,
-                  (claim, output) ->
-                      output
-                          .writeVarint(claim.groupId())
-                          .writeVarint(claim.term())
-                          .writeBoolean(claim.serving()))
-              .writeBoolean(loaded)
-              .writeList(disconnectedSites, (site, output) -> output.writeString(site))
-              .writeLong(clockOriginId)
-              .writeLong(nanoTime);
+              long nanoTime) -> {
+        writer
+            .writeByte(0)
+            .writeBoolean(acceptsLeadership)
+            .writeList(
+                claims,
+                (claim, output) ->
+                    output
+                        .writeVarint(claim.groupId())
+                        .writeVarint(claim.term())
+                        .writeBoolean(claim.serving()))
+            .writeBoolean(loaded)
+            .writeList(disconnectedSites, (site, output) -> output.writeString(site));
+        measurements.writeTo(writer);
+        writeMap(assignments, writer);
+        writer.writeLong(clockOriginId).writeLong(nanoTime);
+      }
+      case Probe(boolean reply, long clockOriginId, long nanoTime) ->
+          writer.writeByte(4).writeBoolean(reply).writeLong(clockOriginId).writeLong(nanoTime);
       case Request(
               long callId,
               String procedure,
@@ -131,6 +204,8 @@ public sealed interface ControlMessage {
                               input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
                   reader.readBoolean(),
                   reader.readList(ByteReader::readString)),
+              Measurements.readFrom(reader),
+              readMap(reader),
               reader.readLong(),
               reader.readLong());
       case 1 ->
@@ -146,17 +221,34 @@ public sealed interface ControlMessage {
               reader.readList(
                   input ->
                       new Outcome(
-                          input.readVarintAsInt(), readCode(input), input.readSizedBytes())));
+                          input.readVarintAsInt(),
+                          parseConstant(Code.class, input.readString()),
+                          input.readSizedBytes())));
       case 3 -> new Lease(reader.readLong(), reader.readLong());
+      case 4 -> new Probe(reader.readBoolean(), reader.readLong(), reader.readLong());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
   }
 
-  private static Code readCode(ByteReader reader) {
+  private static void writeMap(SortedMap<Integer, Integer> map, ByteWriter writer) {
+    writer.writeList(
+        List.copyOf(map.entrySet()),
+        (entry, output) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+  }
+
+  private static SortedMap<Integer, Integer> readMap(ByteReader reader) {
+    SortedMap<Integer, Integer> map = new TreeMap<>();
+    reader
+        .readList(input -> Map.entry(input.readVarintAsInt(), input.readVarintAsInt()))
+        .forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+    return map;
+  }
+
+  private static <E extends Enum<E>> E parseConstant(Class<E> type, String name) {
     try {
-      return Code.valueOf(reader.readString());
+      return Enum.valueOf(type, name);
     } catch (IllegalArgumentException e) {
-      throw new MalformedDataException("unknown outcome code in a control response");
+      throw new MalformedDataException("unknown " + type.getSimpleName() + " in a control message");
     }
   }
 }

@@ -4,6 +4,7 @@ import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Member;
+import io.headwater.cluster.model.NodeHealth;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.model.SiteStatus.NodeReport;
@@ -172,15 +173,18 @@ public final class StatusCollector {
     for (Topology.Node node : directory.getTopology().nodes()) {
       NodeReport report = nodeResults.values().get(node.nodeId());
       Member member = document.members().get(nodes.size());
+      NodeHealth health = directory.getHealth(node.nodeId());
       nodes.add(
           new SiteStatus.Node(
               node.name(),
               member.zone(),
               new Address(node.clientHost(), node.clientPort()).toString(),
               context.resolveAddresses(member).admin().toString(),
+              SiteStatus.NodeState.classifyNode(report, health),
               report != null,
               report == null ? context.network().findRefusal(node.nodeId()) : null,
-              report));
+              report,
+              report == null ? null : health));
     }
     lastStatus =
         new StatusAggregator(

@@ -241,6 +241,8 @@ final class FaultInjector {
       case SLOW_NODE -> {
         SimulatedProcess process = node.process;
         process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));
+        // It outlasts the detection, so that leaders move during later faults.
+        process.probeSlowDisk(node.diskReadDelays, Duration.ofMillis(50), Duration.ofSeconds(10));
         repairs.scheduleSiteRepair(site, () -> process.setMaxSchedulingDelay(Duration.ofMillis(2)));
       }
       case FULL_DISK -> {

@@ -10,6 +10,7 @@ import io.headwater.node.NodeCore;
 import io.headwater.node.NodeResources;
 import io.headwater.raft.RaftConfig;
 import io.headwater.replication.state.ServedIncarnations;
+import io.headwater.runtime.DelayMeter;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
@@ -43,6 +44,7 @@ final class SiteNode {
   final int nodeId;
   final String name;
   SimulatedProcess process;
+  DelayMeter diskReadDelays;
   Scheduler syncScheduler;
   NodeCore core;
   MemoryEngineProvider engine;
@@ -105,6 +107,7 @@ final class SiteNode {
     process.addCrashListener(() -> image = engine.getDurableImage());
     clientScheduler = process.createScheduler();
     syncScheduler = process.createScheduler();
+    diskReadDelays = new DelayMeter(process.getClock());
     NodeResources resources =
         new NodeResources(
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
@@ -116,6 +119,7 @@ final class SiteNode {
                 syncScheduler,
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
+            diskReadDelays,
             new SimulatedSiteMarker(served),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),

@@ -1,0 +1,135 @@
+package io.headwater.cluster.leadership;
+
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.LocalNode;
+import io.headwater.cluster.model.NodeHealth;
+import io.headwater.cluster.model.Resource;
+import io.headwater.cluster.rpc.ControlMessage.Measurements;
+import io.headwater.cluster.rpc.ControlMessage.Probe;
+import io.headwater.raft.RaftGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the local node's health, and the load of the partitions that it leads. */
+public final class NodeMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
+
+  /** Above this multiple of the peers' median load, the load explains a wait behind other tasks. */
+  private static final int MAX_COMPARABLE_LOAD_RATIO = 2;
+
+  /** Twice the two waits of a round trip, because both figures are noisy. */
+  private static final int LOCAL_WAIT_FACTOR = 4;
+
+  private record RequestCount(long term, long count) {}
+
+  private final ControlContext context;
+  private final LeaderDirectory directory;
+  private final LocalNode node;
+  private final RoundTripMeter roundTrips;
+  private final SlowNodeDetector detector = new SlowNodeDetector();
+  private Map<Integer, RequestCount> lastRequestCounts = Map.of();
+  private Measurements measurements = Measurements.NONE;
+  private long lastSampleNanos;
+
+  public NodeMonitor(ControlContext context, LeaderDirectory directory, LocalNode node) {
+    this.context = context;
+    this.directory = directory;
+    this.node = node;
+    roundTrips = new RoundTripMeter(context);
+    lastSampleNanos = context.clock().getNanoTime();
+  }
+
+  Measurements getMeasurements() {
+    return measurements;
+  }
+
+  /** Call this on the consensus scheduler, so that a round trip includes no other queue. */
+  public void handleProbe(int senderNodeId, Probe probe) {
+    roundTrips.handleProbe(senderNodeId, probe);
+  }
+
+  /** A node that is {@code replaying} its log is busy, and leads nothing anyway. */
+  public void handleTick(boolean replaying) {
+    List<Integer> nodeIds = directory.listReachableNodes();
+    roundTrips.sendProbe(nodeIds);
+    long elapsedNanos = context.clock().getNanoTime() - lastSampleNanos;
+    if (elapsedNanos < SlowNodeDetector.SAMPLE_PERIOD.toNanos()) {
+      return;
+    }
+    lastSampleNanos += elapsedNanos;
+    SortedMap<Integer, Integer> requestRates = sampleRequestRates(elapsedNanos / 1e9);
+    List<Measurements> peers =
+        nodeIds.stream()
+            .filter(nodeId -> nodeId != context.getLocalNodeId())
+            .map(directory::getMeasurements)
+            .filter(peer -> !peer.health().delaySeconds().isEmpty())
+            .toList();
+    LocalNode.Delays delays = node.pollDelays();
+    boolean busy = replaying || isBusierThanPeers(peers);
+    detector.addSample(
+        Map.of(
+            Resource.DISK_READ,
+                Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
+            Resource.CPU, (busy ? delays.schedulingNanos() : delays.queueingNanos()) / 1e9,
+            Resource.DISK_SYNC, delays.logSyncNanos() / 1e9,
+            Resource.NETWORK, computeNetworkNanos(delays) / 1e9),
+        replaying ? List.of() : peers.stream().map(Measurements::health).toList());
+    logChange(detector.getHealth());
+    measurements = new Measurements(detector.getHealth(), requestRates);
+  }
+
+  /** A probe and its reply also wait for the local threads, which is no fault of the network. */
+  private long computeNetworkNanos(LocalNode.Delays delays) {
+    return Math.max(
+        0, roundTrips.pollMajorityRoundTripNanos() - LOCAL_WAIT_FACTOR * delays.queueingNanos());
+  }
+
+  private boolean isBusierThanPeers(List<Measurements> peers) {
+    long[] rates = peers.stream().mapToLong(Measurements::sumRequestRates).sorted().toArray();
+    return rates.length > 0
+        && measurements.sumRequestRates()
+            > Math.max(
+                LeaderBalancer.MIN_BALANCED_REQUEST_RATE,
+                MAX_COMPARABLE_LOAD_RATIO * rates[rates.length / 2]);
+  }
+
+  /** Omits the partitions that this node has not led for the whole period. */
+  private SortedMap<Integer, Integer> sampleRequestRates(double elapsedSeconds) {
+    SortedMap<Integer, Integer> rates = new TreeMap<>();
+    Map<Integer, RequestCount> counts = new HashMap<>();
+    node.getReplicas()
+        .forEach(
+            (partition, replica) -> {
+              RaftGroup.Status status = replica.getRaftGroup().getStatus();
+              if (status.leaderNodeId() == context.getLocalNodeId()) {
+                long count = node.getLeaderRequestCount(partition);
+                counts.put(partition, new RequestCount(status.term(), count));
+                RequestCount last = lastRequestCounts.get(partition);
+                if (last != null && last.term() == status.term()) {
+                  rates.put(partition, (int) ((count - last.count()) / elapsedSeconds));
+                }
+              }
+            });
+    lastRequestCounts = counts;
+    return rates;
+  }
+
+  private void logChange(NodeHealth health) {
+    double previousWeight = measurements.health().leaderWeight();
+    Resource cause = health.slowResource();
+    if (health.leaderWeight() < previousWeight && cause != null) {
+      LOGGER.warn(
+          "this node is degraded: its mean {} delay of {} ms is far above its peers'; leader_weight={}",
+          cause.getLabel(),
+          Math.round(1000 * health.getDelaySeconds(cause)),
+          health.leaderWeight());
+    } else if (health.leaderWeight() > previousWeight) {
+      LOGGER.info("this node is as fast as its peers; leader_weight={}", health.leaderWeight());
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.headwater.cluster.leadership;
+
+import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.rpc.ControlMessage.Probe;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+
+/**
+ * Measures the round trips to a few other nodes, from consensus scheduler to consensus scheduler.
+ */
+final class RoundTripMeter {
+  private static final int MAX_PEER_COUNT = 4;
+
+  private final ControlContext context;
+  private final Map<Integer, LongSummaryStatistics> roundTripNanosByNode = new HashMap<>();
+  private long probeCount;
+
+  RoundTripMeter(ControlContext context) {
+    this.context = context;
+  }
+
+  /** Probes one of the nodes that follow the local one in the sorted {@code nodeIds}. */
+  void sendProbe(List<Integer> nodeIds) {
+    int peerCount = Math.min(MAX_PEER_COUNT, nodeIds.size() - 1);
+    if (peerCount > 0) {
+      long index = nodeIds.indexOf(context.getLocalNodeId()) + 1 + probeCount++ % peerCount;
+      new Probe(false, context.clock().getOriginId(), context.clock().getNanoTime())
+          .sendTo(context.network(), nodeIds.get(Math.floorMod(index, nodeIds.size())));
+    }
+  }
+
+  /** Thread-safe. */
+  void handleProbe(int senderNodeId, Probe probe) {
+    if (!probe.reply()) {
+      new Probe(true, probe.clockOriginId(), probe.nanoTime())
+          .sendTo(context.network(), senderNodeId);
+    } else if (probe.clockOriginId() == context.clock().getOriginId()) {
+      recordRoundTrip(senderNodeId, context.clock().getNanoTime() - probe.nanoTime());
+    }
+  }
+
+  /**
+   * Returns the mean time, since the last call, in which a majority has answered. With fewer than
+   * two peers either end may be the slow one, and the result is 0.
+   */
+  synchronized long pollMajorityRoundTripNanos() {
+    double[] means =
+        roundTripNanosByNode.values().stream()
+            .mapToDouble(LongSummaryStatistics::getAverage)
+            .sorted()
+            .toArray();
+    roundTripNanosByNode.clear();
+    return means.length < 2 ? 0 : (long) means[(means.length - 1) / 2];
+  }
+
+  private synchronized void recordRoundTrip(int nodeId, long nanos) {
+    roundTripNanosByNode
+        .computeIfAbsent(nodeId, _ -> new LongSummaryStatistics())
+        .accept(Math.max(0, nanos));
+  }
+}

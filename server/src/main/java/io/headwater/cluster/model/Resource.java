@@ -1,0 +1,16 @@
+package io.headwater.cluster.model;
+
+import java.util.Locale;
+
+/** What a node's requests wait for. A slow resource also delays the probes of later ones. */
+public enum Resource {
+  DISK_READ,
+  CPU,
+  DISK_SYNC,
+  NETWORK;
+
+  /** Returns the name that {@code status} and the metrics use. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,103 @@
+package io.headwater.cluster.leadership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeaderPlannerTest {
+  @ParameterizedTest
+  @CsvSource({"3, 24", "5, 32", "5, 256"})
+  void skewedLoadIsBalancedAndNoiseMovesNothing(int nodeCount, int partitionCount) {
+    List<List<Integer>> replicas = createReplicas(nodeCount, partitionCount);
+    Map<Integer, Double> weights = createWeights(nodeCount);
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      double[] loads = random.doubles(partitionCount).map(value -> 1 / (value + 0.1)).toArray();
+      IntStream.range(0, partitionCount / nodeCount).forEach(partition -> loads[partition] *= 1.5);
+      int[] leaders = replicas.stream().mapToInt(List::getFirst).toArray();
+      int moveCount = 0;
+
+      for (int round = 0; round < 50; round++) {
+        double[] noisyLoads =
+            Arrays.stream(loads).map(load -> load * random.nextDouble(0.98, 1.02)).toArray();
+        int[] next = planLeaders(replicas, noisyLoads, weights, leaders);
+        moveCount += round >= 5 && !Arrays.equals(next, leaders) ? 1 : 0;
+        leaders = next;
+      }
+
+      double[] nodeLoads = sumLoads(nodeCount, loads, leaders);
+      assertThat(Arrays.stream(nodeLoads).max().orElseThrow())
+          .as("seed %d", seed)
+          .isLessThanOrEqualTo(1.2 * Arrays.stream(loads).sum() / nodeCount);
+      assertThat(moveCount).as("seed %d", seed).isLessThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void partitionAboveTheMeanGetsANodeToItself() {
+    List<List<Integer>> replicas = createReplicas(3, 12);
+    double[] loads = IntStream.range(0, 12).mapToDouble(index -> index == 0 ? 20 : 1).toArray();
+    int[] defaults = replicas.stream().mapToInt(List::getFirst).toArray();
+
+    int[] leaders = planLeaders(replicas, loads, createWeights(3), defaults);
+
+    assertThat(sumLoads(3, loads, leaders)).containsExactlyInAnyOrder(20, 6, 5);
+    assertThat(planLeaders(replicas, loads, createWeights(3), leaders)).isEqualTo(leaders);
+    Arrays.fill(loads, 1);
+    assertThat(planLeaders(replicas, loads, createWeights(3), leaders)).isEqualTo(defaults);
+  }
+
+  @Test
+  void nodeGetsLeadersInProportionToItsWeight() {
+    List<List<Integer>> replicas = createReplicas(5, 45);
+    double[] loads = IntStream.range(0, 45).mapToDouble(_ -> 1).toArray();
+    Map<Integer, Double> weights = createWeights(5);
+    weights.put(2, 0.5);
+
+    int[] leaders =
+        planLeaders(replicas, loads, weights, replicas.stream().mapToInt(List::getFirst).toArray());
+
+    assertThat(sumLoads(5, loads, leaders)).containsExactly(10, 10, 5, 10, 10);
+  }
+
+  private static int[] planLeaders(
+      List<List<Integer>> replicas, double[] loads, Map<Integer, Double> weights, int[] leaders) {
+    var planner = new LeaderPlanner(replicas, loads, weights, leaders);
+    planner.restoreDefaultLeaders();
+    planner.relieveBusiestNodes();
+    return IntStream.range(0, leaders.length).map(planner::getLeader).toArray();
+  }
+
+  private static double[] sumLoads(int nodeCount, double[] loads, int[] leaders) {
+    double[] nodeLoads = new double[nodeCount];
+    for (int partition = 0; partition < leaders.length; partition++) {
+      nodeLoads[leaders[partition]] += loads[partition];
+    }
+    return nodeLoads;
+  }
+
+  private static List<List<Integer>> createReplicas(int nodeCount, int partitionCount) {
+    return IntStream.range(0, partitionCount)
+        .map(partition -> partition * nodeCount / partitionCount)
+        .mapToObj(
+            first ->
+                IntStream.range(0, nodeCount)
+                    .mapToObj(index -> (first + index) % nodeCount)
+                    .toList())
+        .toList();
+  }
+
+  private static Map<Integer, Double> createWeights(int nodeCount) {
+    Map<Integer, Double> weights = new TreeMap<>();
+    IntStream.range(0, nodeCount).forEach(nodeId -> weights.put(nodeId, 1.0));
+    return weights;
+  }
+}
