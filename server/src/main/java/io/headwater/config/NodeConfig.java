@@ -103,10 +103,10 @@ public record NodeConfig(
   public record Rebalancing(
       Duration deadNodeTimeout, int movesPerNode, long snapshotMaxBytesPerSecond) {
     /**
-     * The timeout outlasts a reboot. Two moves keep a node busy while one waits for Raft. The rate
+     * The timeout outlasts a reboot. Four moves fill a node from four peers. The rate
      * is 42% of a 10 Gbit/s interface; below it, request latency steers a transfer.
      */
-    public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 2, 500 << 20);
+    public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 4, 500 << 20);
   }
 
   /** One {@code [[cluster.nodes]]} table; {@code zone} is empty if the file names none. */

@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.raft.Message.SnapshotGrant;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.SnapshotAck;
@@ -162,6 +163,12 @@ final class Follower implements Role {
             replica.getRecoveryId(),
             replica.machine.isValid(),
             shouldReportPause()));
+  }
+
+  void handleSnapshotRequest() {
+    if (replica.context.incomingSnapshots.tryReserveTransfer(replica.groupId, leaderNodeId)) {
+      replica.sendMessage(leaderNodeId, new SnapshotGrant());
+    }
   }
 
   void handleSnapshotOffer(SnapshotOffer offer) {

@@ -1,5 +1,7 @@
 package io.headwater.raft;
 
+import io.headwater.raft.Message.SnapshotGrant;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
@@ -193,6 +195,7 @@ final class GroupReplica {
     switch (message) {
       case Append append -> followLeader(senderNodeId).handleAppend(append);
       case Commit commit -> followLeader(senderNodeId).learnCommitIndex(commit.commitIndex());
+      case SnapshotRequest _ -> followLeader(senderNodeId).handleSnapshotRequest();
       case SnapshotOffer offer -> followLeader(senderNodeId).handleSnapshotOffer(offer);
       case SnapshotChunk chunk -> followLeader(senderNodeId).handleSnapshotChunk(chunk);
       case TimeoutNow timeout -> voter.acceptHandover(timeout.targetMembership());
@@ -200,7 +203,8 @@ final class GroupReplica {
       case AppendResponse response when role instanceof Leader leader ->
           leader.handleAppendResponse(senderNodeId, response);
       case SnapshotAck ack when role instanceof Leader leader -> leader.handleSnapshotAck(ack);
-      case AppendResponse _, SnapshotAck _, VoteRequest _, VoteResponse _, ReadProbe _ -> {}
+      case SnapshotGrant _ when role instanceof Leader leader -> leader.handleSnapshotGrant(senderNodeId);
+      case AppendResponse _, SnapshotAck _, SnapshotGrant _, VoteRequest _, VoteResponse _, ReadProbe _ -> {}
       case TokenDeposit _, TokenReceipt _, TokenRequest _, TokenResponse _ -> {}
     }
   }

@@ -51,7 +51,7 @@ final class HostContext {
 
   final OutgoingSnapshots outgoingSnapshots = new OutgoingSnapshots();
 
-  final IncomingSnapshots incomingSnapshots = new IncomingSnapshots();
+  final IncomingSnapshots incomingSnapshots;
 
   /** Bounds the {@link #getExcessBytes} of the batches that wait for all state machines. */
   final HeapBudget applyBudget;
@@ -89,6 +89,7 @@ final class HostContext {
     this.localNodeId = network.getLocalNodeId();
     this.random = random;
     this.clock = environment.clock();
+    this.incomingSnapshots = new IncomingSnapshots(clock);
     this.snapshotIdleNanos = clock.getNanoTime() - IDLE_NANOS;
     this.scheduler = environment.consensusScheduler();
     this.ioExecutor = environment.ioExecutor();

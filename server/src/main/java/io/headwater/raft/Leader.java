@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.TimeoutNow;
@@ -421,8 +422,20 @@ final class Leader implements Role {
     }
     // A random follower keeps one that refuses snapshots from starving the others.
     FollowerProgress receiver = receivers.get(replica.context.random.nextInt(receivers.size()));
-    if (replica.context.outgoingSnapshots.tryAcquirePermit(receiver.nodeId)) {
-      snapshotSender = new SnapshotSender(replica, receiver.nodeId, receiver.isBehindLog());
+    if (replica.context.outgoingSnapshots.preparePermit(receiver.nodeId)) {
+      replica.sendMessage(receiver.nodeId, new SnapshotRequest());
+    }
+  }
+
+  void handleSnapshotGrant(int nodeId) {
+    FollowerProgress receiver = findFollower(nodeId);
+    if (snapshotSender == null
+        && !handingOver
+        && tickCount >= nextSnapshotTick
+        && receiver != null
+        && receiver.needsSnapshot()
+        && replica.context.outgoingSnapshots.tryAcquirePermit(nodeId)) {
+      snapshotSender = new SnapshotSender(replica, nodeId, receiver.isBehindLog());
       snapshotSender.start();
     }
   }

@@ -86,6 +86,12 @@ sealed interface Message {
   record ReadReply(long round, boolean recovering, long commitIndex, long membershipIndex)
       implements Message {}
 
+  /** Reserves one of the receiver's transfers; repeated until the {@link SnapshotOffer}. */
+  record SnapshotRequest() implements Message {}
+
+  /** Answers a {@link SnapshotRequest} that has its reservation. */
+  record SnapshotGrant() implements Message {}
+
   /**
    * Starts a snapshot transfer; repeated to poll its progress.
    *

@@ -1,5 +1,7 @@
 package io.headwater.raft;
 
+import io.headwater.raft.Message.SnapshotGrant;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
@@ -46,6 +48,8 @@ final class MessageCodec {
   private static final int TOKEN_RECEIPT = 13;
   private static final int TOKEN_REQUEST = 14;
   private static final int TOKEN_RESPONSE = 15;
+  private static final int SNAPSHOT_REQUEST = 16;
+  private static final int SNAPSHOT_GRANT = 17;
 
   /** Receives the messages of a batch. */
   interface Handler {
@@ -110,6 +114,8 @@ final class MessageCodec {
         writer.writeByte(READ_REPLY).writeVarint(reply.round()).writeBoolean(reply.recovering());
         writer.writeVarint(reply.commitIndex()).writeVarint(reply.membershipIndex());
       }
+      case SnapshotRequest _ -> writer.writeByte(SNAPSHOT_REQUEST);
+      case SnapshotGrant _ -> writer.writeByte(SNAPSHOT_GRANT);
       case SnapshotOffer offer -> {
         writer.writeByte(SNAPSHOT_OFFER).writeVarint(offer.transferId());
         writePosition(writer, offer.position());
@@ -187,6 +193,8 @@ final class MessageCodec {
       case READ_REPLY ->
           new ReadReply(
               reader.readVarint(), reader.readBoolean(), reader.readVarint(), reader.readVarint());
+      case SNAPSHOT_REQUEST -> new SnapshotRequest();
+      case SNAPSHOT_GRANT -> new SnapshotGrant();
       case SNAPSHOT_OFFER ->
           new SnapshotOffer(
               reader.readVarint(),

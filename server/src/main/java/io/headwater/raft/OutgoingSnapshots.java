@@ -21,12 +21,17 @@ final class OutgoingSnapshots {
 
   /** If this returns true, the caller passes a new sender to {@link #addSender}. */
   boolean tryAcquirePermit(int receiverNodeId) {
+    return preparePermit(receiverNodeId) && permits.tryAcquire();
+  }
+
+  /** Returns whether a permit is free for {@code receiverNodeId}. If not, tries to free one. */
+  boolean preparePermit(int receiverNodeId) {
     senders.removeIf(SnapshotSender::isClosed);
     if (isNodeStalled(receiverNodeId)) {
       return senders.stream().noneMatch(sender -> sender.followerNodeId == receiverNodeId)
-          && permits.tryAcquire();
+          && permits.availablePermits() > 0;
     }
-    if (permits.tryAcquire()) {
+    if (permits.availablePermits() > 0) {
       return true;
     }
     senders.stream()

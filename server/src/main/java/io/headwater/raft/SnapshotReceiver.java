@@ -62,6 +62,9 @@ final class SnapshotReceiver {
 
   /** Counts a tick, and returns the number of ticks since the sender's last message. */
   int advanceTimer() {
+    if (permitHeld) {
+      replica.context.incomingSnapshots.renewReservation(replica.groupId, leaderNodeId);
+    }
     return ++silentTicks;
   }
 
@@ -69,7 +72,7 @@ final class SnapshotReceiver {
   void close() {
     if (permitHeld) {
       permitHeld = false;
-      replica.context.incomingSnapshots.releasePermit(byteCount);
+      replica.context.incomingSnapshots.releasePermit(replica.groupId, byteCount);
     }
   }
 

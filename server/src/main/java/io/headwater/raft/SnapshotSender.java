@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
@@ -82,6 +83,9 @@ final class SnapshotSender {
   }
 
   void handleTick() {
+    if (position == null && !closed) {
+      replica.sendMessage(followerNodeId, new SnapshotRequest());
+    }
     boolean awaitingReceiver =
         position != null && !closed && (resumeToken == null || !uninstalledChunks.isEmpty());
     ticksWithoutProgress = awaitingReceiver ? ticksWithoutProgress + 1 : 0;

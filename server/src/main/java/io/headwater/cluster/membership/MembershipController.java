@@ -1,5 +1,6 @@
 package io.headwater.cluster.membership;
 
+import java.util.stream.Stream;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
@@ -173,7 +174,16 @@ public final class MembershipController {
         }
       }
     }
-    candidates.sort(Comparator.comparing(move -> directory.isReachable(move.fromNodeId())));
+    // A partition's leader sends the copy, so the moves to one node alternate between leaders.
+    Map<List<Integer>, Integer> transferCounts = new HashMap<>();
+    Map<Move, Integer> ranks = new HashMap<>();
+    for (Move move : Stream.concat(layout.moves().stream(), candidates.stream().filter(move -> layout.findMove(move.partition()) == null)).toList()) {
+      List<Integer> nodeIds = List.of(directory.findLeader(move.partition()), move.toNodeId());
+      ranks.put(move, transferCounts.merge(nodeIds, 1, Integer::sum));
+    }
+    candidates.sort(
+        Comparator.comparing((Move move) -> directory.isReachable(move.fromNodeId()))
+            .thenComparing(move -> ranks.getOrDefault(move, 0)));
     int limit = context.config().cluster().rebalancing().movesPerNode();
     List<Move> moves = new ArrayList<>(layout.moves());
     for (Move candidate : candidates) {
