@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.site }} do not answer their peers."
           runbook: docs/runbooks.md#lost-disk
+      - alert: HeadwaterNoFailureTolerance
+        expr: max by (site) (headwater_failure_tolerance) == 0 and max by (site) (headwater_max_failure_tolerance) > 0
+        for: 5s
+        labels: {severity: warning}
+        annotations:
+          summary: "Some partitions of {{ $labels.site }} stop if one more replica fails."
+          runbook: docs/runbooks.md#lost-zone
       - alert: HeadwaterNodeDegraded
         expr: headwater_node_leader_weight < 1
         for: 2m

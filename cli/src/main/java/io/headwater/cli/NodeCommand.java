@@ -17,13 +17,14 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Add.class,
       NodeCommand.Replace.class,
       NodeCommand.Remove.class,
+      NodeCommand.Evacuate.class,
       NodeCommand.OverrideRecovery.class
     })
 final class NodeCommand {
   private NodeCommand() {}
 
   private static String formatNodes(JsonNode report) {
-    String format = "%-20s %4s  %-10s %-8s %-9s %8s %8s%n";
+    String format = "%-20s %4s  %-10s %-9s %-9s %8s %8s%n";
     var text =
         new StringBuilder(
             String.format(
@@ -147,6 +148,29 @@ final class NodeCommand {
       return printResult(
           runOperation(
               "/v1/node/remove", createOptions().put("wait", waits).putPOJO("nodes", nodes)),
+          NodeCommand::formatNodes);
+    }
+  }
+
+  @Command(
+      name = "evacuate",
+      description = "Re-creates the replicas of unreachable nodes in any zone, until they return.")
+  static final class Evacuate extends AdminCommand {
+    @Parameters(paramLabel = "NAME", arity = "0..*", description = "The nodes.")
+    List<String> nodes = List.of();
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "All unreachable nodes of a zone.")
+    @Nullable String zone;
+
+    @Option(names = "--wait", description = "Wait until the replicas are complete.")
+    boolean waits;
+
+    @Override
+    public Integer call() throws IOException {
+      ObjectNode options = createOptions().put("zone", zone).put("wait", waits);
+      return printResult(
+          runOperation(
+              "/v1/node/evacuate", nodes.isEmpty() ? options : options.putPOJO("nodes", nodes)),
           NodeCommand::formatNodes);
     }
   }

@@ -37,6 +37,7 @@ final class StatusFormatter {
     if (!status.path("unavailable_partitions").isEmpty()) {
       text.append("Partitions without a leader: " + status.path("unavailable_partitions") + "\n");
     }
+    text.append(formatFailureTolerance(status));
     text.append(formatUnresolvedKeys(status, "lost_write_count", "lost writes"));
     text.append(formatUnresolvedKeys(status, "conflict_count", "conflicts"));
     text.append(
@@ -96,6 +97,24 @@ final class StatusFormatter {
     return sites.isEmpty()
         ? ""
         : "Keys of unresolved %s: %s. Run `lost-writes list` there.\n".formatted(label, sites);
+  }
+
+  /** Returns a line for each reduced tolerance of the available partitions. */
+  private static String formatFailureTolerance(JsonNode status) {
+    int maxTolerance = status.path("max_failure_tolerance").asInt();
+    var text = new StringBuilder();
+    status
+        .path("partition_failure_tolerances")
+        .valueStream()
+        .map(JsonNode::asInt)
+        .filter(tolerance -> tolerance >= 0 && tolerance < maxTolerance)
+        .collect(Collectors.groupingBy(tolerance -> tolerance, TreeMap::new, Collectors.counting()))
+        .forEach(
+            (tolerance, count) ->
+                text.append(
+                    "%d partitions can lose %d more replicas, instead of %d.\n"
+                        .formatted(count, tolerance, maxTolerance)));
+    return text.toString();
   }
 
   private static String formatWaitCause(JsonNode site) {

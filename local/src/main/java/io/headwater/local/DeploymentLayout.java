@@ -14,12 +14,14 @@ import java.util.stream.Stream;
  * initial node, one per emulator route, the control port, and four per added node.
  *
  * @param nodeCount the initial nodes per site
+ * @param zoneCount the zones to which a site's nodes are assigned in turn, or 0
  * @param addedNodeSites the site of each added node, in the order of their addition
  */
 record DeploymentLayout(
     int siteCount,
     int nodeCount,
     int basePort,
+    int zoneCount,
     List<String> addedNodeSites,
     List<String> removedNodes) {
   private static final int MAX_PORT_COUNT = 1000;
@@ -29,6 +31,9 @@ record DeploymentLayout(
     if (siteCount < 1 || siteCount > MAX_SITE_COUNT) {
       throw new IllegalArgumentException(
           "sites=%d must be between 1 and %d".formatted(siteCount, MAX_SITE_COUNT));
+    }
+    if (zoneCount < 0) {
+      throw new IllegalArgumentException("zones=%d must not be negative".formatted(zoneCount));
     }
     int maxNodeCount = (MAX_PORT_COUNT - 1) / (countPorts(siteCount, 1) - 1);
     if (nodeCount < 1 || nodeCount > maxNodeCount) {
@@ -49,7 +54,7 @@ record DeploymentLayout(
   }
 
   DeploymentLayout(int siteCount, int nodeCount, int basePort) {
-    this(siteCount, nodeCount, basePort, List.of(), List.of());
+    this(siteCount, nodeCount, basePort, 0, List.of(), List.of());
   }
 
   static int countPorts(int siteCount, int nodeCount) {
@@ -69,12 +74,18 @@ record DeploymentLayout(
     return index;
   }
 
+  /** Returns an empty string in a deployment without zones. */
+  String getZone(LocalNode node) {
+    return zoneCount == 0 ? "" : "zone-" + (1 + node.getNodeId() % zoneCount);
+  }
+
   DeploymentLayout addNode(String site) {
     var _ = findSiteIndex(site);
     return new DeploymentLayout(
         siteCount,
         nodeCount,
         basePort,
+        zoneCount,
         Stream.concat(addedNodeSites.stream(), Stream.of(site)).toList(),
         removedNodes);
   }
@@ -84,6 +95,7 @@ record DeploymentLayout(
         siteCount,
         nodeCount,
         basePort,
+        zoneCount,
         addedNodeSites,
         Stream.concat(removedNodes.stream(), names.stream()).toList());
   }

@@ -27,6 +27,7 @@ public final class DeploymentOptions {
   private final Map<String, String> configOverrides = new TreeMap<>();
   private @Nullable Integer siteCount;
   private @Nullable Integer nodeCount;
+  private @Nullable Integer zoneCount;
   private @Nullable Integer basePort;
   private @Nullable Double linkMbps;
   private @Nullable List<Double> rttMillis;
@@ -42,6 +43,11 @@ public final class DeploymentOptions {
   /** Sets the number of nodes per site. */
   public DeploymentOptions setNodeCount(@Nullable Integer nodeCount) {
     this.nodeCount = nodeCount;
+    return this;
+  }
+
+  public DeploymentOptions setZoneCount(@Nullable Integer zoneCount) {
+    this.zoneCount = zoneCount;
     return this;
   }
 
@@ -112,16 +118,18 @@ public final class DeploymentOptions {
             requireNonNullElse(siteCount, base.layout().siteCount()),
             requireNonNullElse(nodeCount, base.layout().nodeCount()),
             requireNonNullElse(basePort, base.layout().basePort()),
+            requireNonNullElse(zoneCount, base.layout().zoneCount()),
             base.layout().addedNodeSites(),
             base.layout().removedNodes());
     if (saved != null && !layout.equals(saved.layout())) {
       throw new IllegalArgumentException(
-          ("the deployment was created with --sites %d --nodes %d --base-port %d, which cannot"
+          ("the deployment was created with --sites %d --nodes %d --base-port %d --zones %d, which cannot"
                   + " change; omit these options or use another --dir")
               .formatted(
                   saved.layout().siteCount(),
                   saved.layout().nodeCount(),
-                  saved.layout().basePort()));
+                  saved.layout().basePort(),
+                  saved.layout().zoneCount()));
     }
     var link =
         new LinkConditions(

@@ -43,6 +43,12 @@ public final class LocalCommand {
     @Nullable Integer nodeCount;
 
     @Option(
+        names = "--zones",
+        paramLabel = "N",
+        description = "Assign each site's nodes to zone-1 ... zone-N in turn (default: none).")
+    @Nullable Integer zoneCount;
+
+    @Option(
         names = "--base-port",
         paramLabel = "PORT",
         description =
@@ -110,6 +116,7 @@ public final class LocalCommand {
               new DeploymentOptions()
                   .setSiteCount(up.siteCount)
                   .setNodeCount(up.nodeCount)
+                  .setZoneCount(up.zoneCount)
                   .setBasePort(up.basePort)
                   .setLinkMbps(link.linkMbps)
                   .setRttMillis(link.rttMillis)

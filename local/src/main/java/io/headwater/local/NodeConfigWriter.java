@@ -124,14 +124,14 @@ final class NodeConfigWriter {
         MAX_NODE_MEMORY_BYTES);
   }
 
-  private static NodeConfig.ClusterNode describeMember(LocalNode member) {
+  private NodeConfig.ClusterNode describeMember(LocalNode member) {
     var addresses =
         new Addresses(
             Address.parse(member.getClientAddress()),
             Address.parse(member.getAdminAddress()),
             Address.parse(member.getPeerAddress()),
             Address.parse(LocalNode.formatAddress(member.getLinkPort())));
-    return new NodeConfig.ClusterNode(member.name(), addresses, "");
+    return new NodeConfig.ClusterNode(member.name(), addresses, settings.layout().getZone(member));
   }
 
   private NodeConfig.RemoteSite describeRemoteSite(String localSite, String remoteSite) {

@@ -42,7 +42,7 @@ final class SiteResizer {
           }
           var _ = DeploymentStarter.selectStoppedNodes(added); // Fails if a port is in use.
           for (LocalNode node : added) {
-            registerNode(client, node, replacedName);
+            registerNode(client, node, layout.getZone(node), replacedName);
           }
           starter.saveSettings(settings.withLayout(layout));
         });
@@ -86,7 +86,8 @@ final class SiteResizer {
   }
 
   private static void registerNode(
-      AdminClient client, LocalNode node, @Nullable String replacedName) throws IOException {
+      AdminClient client, LocalNode node, String zone, @Nullable String replacedName)
+      throws IOException {
     Map<String, String> options =
         new HashMap<>(
             Map.of(
@@ -100,6 +101,9 @@ final class SiteResizer {
                 node.getPeerAddress(),
                 "link_address",
                 LocalNode.formatAddress(node.getLinkPort())));
+    if (!zone.isEmpty()) {
+      options.put("zone", zone);
+    }
     if (replacedName != null) {
       options.put("replaces", replacedName);
     }

@@ -197,6 +197,14 @@ final class AdminApi {
         options ->
             membership.removeNodes(options.requireStrings("nodes"), options.getFlag("wait")));
     addOperation(
+        "/v1/node/evacuate",
+        List.of("nodes", "zone", "wait"),
+        options ->
+            membership.evacuateNodes(
+                options.getOptionalStrings("nodes"),
+                options.findString("zone"),
+                options.getFlag("wait")));
+    addOperation(
         "/v1/sink/add",
         List.of("sink", "link_addresses", "force"),
         options ->

@@ -176,6 +176,16 @@ final class MetricsExporter {
         "Partitions that lack their data",
         labels,
         status.loadingPartitions().size());
+    samples.addGauge(
+        "failure_tolerance",
+        "Further replicas that the worst partition can lose",
+        labels,
+        status.failureTolerance().failureTolerance());
+    samples.addGauge(
+        "max_failure_tolerance",
+        "Replicas that a complete partition can lose",
+        labels,
+        status.failureTolerance().maxFailureTolerance());
     samples.addGauge("unreachable_nodes", "Nodes that did not answer", labels, (double) downCount);
   }
 

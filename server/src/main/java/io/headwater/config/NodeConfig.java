@@ -103,8 +103,8 @@ public record NodeConfig(
   public record Rebalancing(
       Duration deadNodeTimeout, int movesPerNode, long snapshotMaxBytesPerSecond) {
     /**
-     * The timeout outlasts a reboot. Four moves fill a node from four peers. The rate
-     * is 42% of a 10 Gbit/s interface; below it, request latency steers a transfer.
+     * The timeout outlasts a reboot. Four moves fill a node from four peers. The rate is 42% of a
+     * 10 Gbit/s interface; below it, request latency steers a transfer.
      */
     public static final Rebalancing DEFAULT = new Rebalancing(Duration.ofMinutes(30), 4, 500 << 20);
   }

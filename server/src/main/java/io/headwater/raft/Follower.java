@@ -1,10 +1,10 @@
 package io.headwater.raft;
 
-import io.headwater.raft.Message.SnapshotGrant;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
+import io.headwater.raft.Message.SnapshotGrant;
 import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;

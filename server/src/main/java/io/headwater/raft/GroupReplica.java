@@ -1,7 +1,5 @@
 package io.headwater.raft;
 
-import io.headwater.raft.Message.SnapshotGrant;
-import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
@@ -9,7 +7,9 @@ import io.headwater.raft.Message.ReadProbe;
 import io.headwater.raft.Message.ReadReply;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
+import io.headwater.raft.Message.SnapshotGrant;
 import io.headwater.raft.Message.SnapshotOffer;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.raft.Message.TokenDeposit;
 import io.headwater.raft.Message.TokenReceipt;
@@ -203,8 +203,14 @@ final class GroupReplica {
       case AppendResponse response when role instanceof Leader leader ->
           leader.handleAppendResponse(senderNodeId, response);
       case SnapshotAck ack when role instanceof Leader leader -> leader.handleSnapshotAck(ack);
-      case SnapshotGrant _ when role instanceof Leader leader -> leader.handleSnapshotGrant(senderNodeId);
-      case AppendResponse _, SnapshotAck _, SnapshotGrant _, VoteRequest _, VoteResponse _, ReadProbe _ -> {}
+      case SnapshotGrant _ when role instanceof Leader leader ->
+          leader.handleSnapshotGrant(senderNodeId);
+      case AppendResponse _,
+          SnapshotAck _,
+          SnapshotGrant _,
+          VoteRequest _,
+          VoteResponse _,
+          ReadProbe _ -> {}
       case TokenDeposit _, TokenReceipt _, TokenRequest _, TokenResponse _ -> {}
     }
   }

@@ -1,8 +1,8 @@
 package io.headwater.raft;
 
-import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.SnapshotAck;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;

@@ -1,7 +1,5 @@
 package io.headwater.raft;
 
-import io.headwater.raft.Message.SnapshotGrant;
-import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
@@ -12,7 +10,9 @@ import io.headwater.raft.Message.ReadProbe;
 import io.headwater.raft.Message.ReadReply;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
+import io.headwater.raft.Message.SnapshotGrant;
 import io.headwater.raft.Message.SnapshotOffer;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.TimeoutNow;
 import io.headwater.raft.Message.TokenDeposit;
 import io.headwater.raft.Message.TokenReceipt;

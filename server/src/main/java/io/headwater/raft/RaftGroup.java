@@ -34,6 +34,13 @@ public interface RaftGroup {
       boolean replaying,
       boolean current,
       @Nullable ElectionFailure electionFailure) {
+    /** Returns, on the leader, by how many the current voters exceed a majority, or 0. */
+    public int countSpareVoters() {
+      List<Integer> voters = membership.voters();
+      long currentCount = voters.stream().filter(currentNodeIds::contains).count();
+      return (int) Math.max(0, currentCount - Memberships.getQuorumSize(voters));
+    }
+
     /** Returns {@link #electionFailure} if the logs of a majority have lost records. */
     public @Nullable ElectionFailure findMajorityLoss() {
       return electionFailure != null && electionFailure.majorityLost() ? electionFailure : null;

@@ -1,9 +1,9 @@
 package io.headwater.raft;
 
-import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
+import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.StateMachine.SnapshotReader;
 import io.headwater.wal.LogEntry;
 import java.time.Duration;

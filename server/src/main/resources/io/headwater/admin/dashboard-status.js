@@ -19,6 +19,7 @@
  * @typedef {Progress & {site: string, node: string, reaches_majority: boolean, role: string,
  *   source: string, epoch: number, key_count: number, partition_count: number,
  *   accepting_writes: boolean, draining: boolean, unavailable_partitions: number[],
+ *   failure_tolerance: number, max_failure_tolerance: number, partition_failure_tolerances: number[],
  *   loading_partitions: number[], outages: {cause: string, partitions: number[]}[], nodes: NodeStatus[],
  *   sinks: (Progress & {name: string})[], promotion?: Promotion}} SiteStatus
  */
@@ -226,6 +227,8 @@ function renderAlerts(status) {
   ]);
   const warnings = [
     ...(status.draining ? ["Writes are refused because a switchover is in progress."] : []),
+    ...(status.failure_tolerance === 0 && status.max_failure_tolerance > 0
+      ? [`${status.partition_failure_tolerances.filter(count => count === 0).length} partitions stop if one more replica fails.`] : []),
     ...status.nodes.flatMap(node => node.slow_resource
       ? [`${node.name} is degraded (slow ${node.slow_resource.replace("_", " ")}), so other nodes lead its partitions.`] : []),
     ...describeUnresolvedKeys(status, "lost_write_count", "lost writes"),

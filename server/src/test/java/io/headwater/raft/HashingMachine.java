@@ -22,6 +22,7 @@ final class HashingMachine implements StateMachine {
   int maxSliceEntryCount = 32;
   Consumer<Scheduler> sliceListener = _ -> {};
   int maxBatchEntryCount;
+  int openedSnapshotCount;
   long snapshotBytes;
 
   private final int nodeId;
@@ -95,6 +96,7 @@ final class HashingMachine implements StateMachine {
   /** The snapshot has one chunk for each byte of the hash. */
   @Override
   public CompletableFuture<SnapshotReader> openSnapshot() {
+    openedSnapshotCount++;
     State copy = state;
     return CompletableFuture.completedFuture(
         new SnapshotReader() {

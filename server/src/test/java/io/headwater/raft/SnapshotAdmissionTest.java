@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotAdmissionTest {
@@ -68,6 +69,46 @@ class SnapshotAdmissionTest {
         SimulatedSite.TIMEOUT);
 
     assertThat(maxTransferCount).hasValue(2);
+  }
+
+  @Test
+  void refilledNodeReceivesFromAllLeadersAndEachOpensOneSnapshot() {
+    int groupCount = 16;
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 5, groupCount);
+    SimulatedNode receiver = site.getNode(4);
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      SimulatedNode leader = site.waitForLeader(groupId);
+      if (leader.nodeId != groupId / 4) {
+        leader.groups.get(groupId).transferLeadership(groupId / 4);
+      }
+    }
+    site.simulator.runFor(Duration.ofSeconds(2));
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      receiver.machines.get(groupId).chunkInstallDuration = Duration.ofSeconds(3);
+      requestSnapshot(receiver, groupId);
+    }
+
+    site.simulator.runUntil(
+        () ->
+            receiver.machines.stream().filter(machine -> machine.getInstallCount() > 0).count()
+                >= 8,
+        Duration.ofMinutes(10));
+    assertThat(
+            IntStream.range(0, groupCount)
+                .filter(groupId -> receiver.machines.get(groupId).getInstallCount() > 0)
+                .map(groupId -> groupId / 4)
+                .distinct())
+        .hasSize(4);
+
+    site.simulator.runUntil(
+        () -> receiver.machines.stream().allMatch(HashingMachine::isUsable),
+        Duration.ofMinutes(10));
+    assertThat(
+            site.nodes.stream()
+                .flatMap(node -> node.machines.stream())
+                .mapToInt(machine -> machine.openedSnapshotCount)
+                .sum())
+        .isEqualTo(groupCount);
   }
 
   private static void stallSnapshot(SimulatedNode node, int groupId) {

@@ -1,12 +1,16 @@
 package io.headwater.checker.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.checker.history.Event;
+import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
+import io.headwater.client.AdminClient;
 import io.headwater.local.LocalDeployment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs faults one after another, and waits for all sites to recover from each. */
 public final class FaultInjector {
@@ -40,7 +44,8 @@ public final class FaultInjector {
       }
       context.sleepRandomly(0.5);
       FaultKind kind = round.removeLast();
-      if (kind == FaultKind.MEMBERSHIP && addedNodeCount == MAX_ADDED_NODE_COUNT) {
+      if ((kind == FaultKind.MEMBERSHIP || kind == FaultKind.EVACUATION)
+          && addedNodeCount + 4 > MAX_ADDED_NODE_COUNT) {
         continue;
       }
       operator.printProgress("Fault " + (count + 1) + ": " + kind);
@@ -81,6 +86,7 @@ public final class FaultInjector {
       case EMPTY_SOURCE_MAJORITY ->
           source = new DataLossFaults(context, source).emptySourceMajority();
       case MEMBERSHIP -> changeMembers();
+      case EVACUATION -> evacuateNode();
       case SILENT_CUT -> new LinkFaults(context, source).cutLink(false);
       case RESET_CUT -> new LinkFaults(context, source).cutLink(true);
       case FLAPPING -> new LinkFaults(context, source).flapLink();
@@ -109,6 +115,42 @@ public final class FaultInjector {
       context.sleepRandomly(0.3);
       context.deployment().startNodes(context.listNodeNames(site));
     }
+  }
+
+  /** Adds a node to a site, evacuates a killed one, and requires its former replicas to return. */
+  private void evacuateNode() throws IOException, InterruptedException {
+    LocalDeployment deployment = context.deployment();
+    Site site = operator.shuffleList(operator.sites()).getFirst();
+    if (site.clientAddresses().size() < 3) {
+      return;
+    }
+    String addedName = deployment.addNodes(site.name(), 1).getFirst().name();
+    addedNodeCount++;
+    // The status is read at the first node.
+    String name = context.listNodeNames(site).get(1);
+    AdminClient client = site.adminClients().getFirst();
+    JsonNode formerNodes = operator.runCommand(site, client, "/v1/node/list", Map.of("wait", true));
+    deployment.killNode(name);
+    operator.runCommand(
+        site, client, "/v1/node/evacuate", Map.of("nodes", List.of(name), "wait", true));
+    operator.waitForStatus(
+        site,
+        status ->
+            status.required("failure_tolerance").equals(status.required("max_failure_tolerance")));
+    deployment.startNodes(List.of(name));
+    Polling.retryUntilSuccess(
+        "the former replicas of " + name,
+        operator.timeout(),
+        () -> {
+          JsonNode nodes = client.postJson("/v1/node/list", Map.of(), operator.timeout());
+          if (!nodes.equals(formerNodes)) {
+            throw new IOException(nodes.toString());
+          }
+          return nodes;
+        });
+    deployment.removeNodes(List.of(addedName));
+    operator.printProgress(
+        "  added %s, evacuated %s and started it again".formatted(addedName, name));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.headwater.cluster.leadership;
 
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.rpc.ControlMessage.Probe;
+import io.headwater.runtime.DelayMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -16,15 +17,20 @@ final class RoundTripMeter {
   private final ControlContext context;
   private final Map<Integer, LongSummaryStatistics> roundTripNanosByNode = new HashMap<>();
   private long probeCount;
+  private long nextProbeNanos;
 
   RoundTripMeter(ControlContext context) {
     this.context = context;
+    nextProbeNanos = context.clock().getNanoTime();
   }
 
-  /** Probes one of the nodes that follow the local one in the sorted {@code nodeIds}. */
+  /**
+   * If it is due, probes one of the nodes that follow the local one in the sorted {@code nodeIds}.
+   */
   void sendProbe(List<Integer> nodeIds) {
     int peerCount = Math.min(MAX_PEER_COUNT, nodeIds.size() - 1);
-    if (peerCount > 0) {
+    if (peerCount > 0 && context.hasPassed(nextProbeNanos)) {
+      nextProbeNanos = context.computeDeadline(DelayMeter.PROBE_PERIOD);
       long index = nodeIds.indexOf(context.getLocalNodeId()) + 1 + probeCount++ % peerCount;
       new Probe(false, context.clock().getOriginId(), context.clock().getNanoTime())
           .sendTo(context.network(), nodeIds.get(Math.floorMod(index, nodeIds.size())));

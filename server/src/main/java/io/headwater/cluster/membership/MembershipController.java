@@ -1,6 +1,5 @@
 package io.headwater.cluster.membership;
 
-import java.util.stream.Stream;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
@@ -20,6 +19,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The metadata leader's part of membership changes: it changes the states of nodes, starts and
@@ -105,8 +106,7 @@ public final class MembershipController {
             return member.withState(State.LEAVING);
           }
           if (joined.contains(member)
-              || (member.state() == State.DEAD
-                  && hasReachabilityFor(true, member.nodeId(), RETURN_DELAY))) {
+              || (member.isAbsent() && hasReachabilityFor(true, member.nodeId(), RETURN_DELAY))) {
             return member.withState(State.ACTIVE);
           }
           return member.isActive()
@@ -177,7 +177,11 @@ public final class MembershipController {
     // A partition's leader sends the copy, so the moves to one node alternate between leaders.
     Map<List<Integer>, Integer> transferCounts = new HashMap<>();
     Map<Move, Integer> ranks = new HashMap<>();
-    for (Move move : Stream.concat(layout.moves().stream(), candidates.stream().filter(move -> layout.findMove(move.partition()) == null)).toList()) {
+    for (Move move :
+        Stream.concat(
+                layout.moves().stream(),
+                candidates.stream().filter(move -> layout.findMove(move.partition()) == null))
+            .toList()) {
       List<Integer> nodeIds = List.of(directory.findLeader(move.partition()), move.toNodeId());
       ranks.put(move, transferCounts.merge(nodeIds, 1, Integer::sum));
     }
@@ -208,7 +212,7 @@ public final class MembershipController {
     for (Member member : layout.members()) {
       if (member.state() == State.LEAVING
           && layout.getHostedPartitions(member.nodeId()).isEmpty()
-          && layout.plan().stream().noneMatch(planned -> planned.contains(member.nodeId()))
+          && !layout.isPlanned(member.nodeId())
           && !layout.placement().metadataVoters().contains(member.nodeId())) {
         result = result.removeMember(member);
       }
@@ -227,16 +231,25 @@ public final class MembershipController {
         candidates.add(member);
       }
     }
-    while (chosen.size() < Placement.MAX_METADATA_VOTERS && !candidates.isEmpty()) {
-      chosen.add(
-          Collections.min(
-              candidates,
-              Comparator.comparingLong(
-                  candidate ->
-                      chosen.stream()
-                          .filter(member -> member.zone().equals(candidate.zone()))
-                          .count())));
-      candidates.remove(chosen.getLast());
+    ToLongFunction<Member> zoneVoterCount =
+        node -> chosen.stream().filter(voter -> voter.zone().equals(node.zone())).count();
+    Comparator<Member> byZoneVoterCount = Comparator.comparingLong(zoneVoterCount);
+    while (!candidates.isEmpty() && chosen.size() <= Placement.MAX_METADATA_VOTERS) {
+      Member candidate = Collections.min(candidates, byZoneVoterCount);
+      // A sixth voter replaces one of a fuller zone, as after the return of an evacuated zone.
+      if (chosen.size() == Placement.MAX_METADATA_VOTERS
+          && chosen.stream().mapToLong(zoneVoterCount).max().orElseThrow()
+              < zoneVoterCount.applyAsLong(candidate) + 2) {
+        break;
+      }
+      chosen.add(candidate);
+      candidates.remove(candidate);
+    }
+    while (chosen.size() > Placement.MAX_METADATA_VOTERS) {
+      chosen.remove(
+          Collections.max(
+              chosen,
+              byZoneVoterCount.thenComparing(voter -> voter.nodeId() != context.getLocalNodeId())));
     }
     int minVoterCount = Math.min(layout.getReplicationFactor(), Placement.MAX_METADATA_VOTERS);
     return chosen.size() < minVoterCount ? voters : chosen.stream().map(Member::nodeId).toList();

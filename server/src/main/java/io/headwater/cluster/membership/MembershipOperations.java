@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,15 +120,7 @@ public final class MembershipOperations {
   public CompletableFuture<NodeList> removeNodes(List<String> names, boolean wait) {
     return context.runOperation(
         () ->
-            queryMaxReplicaCounts()
-                .thenCompose(
-                    maxReplicaCounts ->
-                        metadata.updateDocument(
-                            current -> {
-                              SiteLayout next = markLeaving(current.layout(), names);
-                              requireCapacity(current.layout(), next, maxReplicaCounts);
-                              return current.withLayout(next);
-                            }))
+            shrinkSite(layout -> markInactive(layout, names, State.LEAVING))
                 .thenCompose(
                     _ ->
                         awaitLayout(
@@ -138,6 +131,23 @@ public final class MembershipOperations {
                                             member ->
                                                 names.contains(member.name())
                                                     && member.state() == State.LEAVING))));
+  }
+
+  /**
+   * Re-creates the replicas of unreachable nodes in any zone, until those nodes return.
+   *
+   * @param zone null, or the zone whose unreachable nodes are evacuated besides {@code names}
+   */
+  public CompletableFuture<NodeList> evacuateNodes(
+      List<String> names, @Nullable String zone, boolean wait) {
+    return context.runOperation(
+        () ->
+            shrinkSite(
+                    layout ->
+                        markInactive(
+                            layout, selectUnreachable(layout, names, zone), State.EVACUATED))
+                .thenCompose(
+                    _ -> awaitLayout(layout -> !wait || layout.countRemainingMoves() == 0)));
   }
 
   public CompletableFuture<SinkList> addSink(String name, List<Address> linkAddresses) {
@@ -214,7 +224,44 @@ public final class MembershipOperations {
                 replacedNodeId)));
   }
 
-  private SiteLayout markLeaving(SiteLayout layout, List<String> names) {
+  private CompletableFuture<?> shrinkSite(UnaryOperator<SiteLayout> change) {
+    return queryMaxReplicaCounts()
+        .thenCompose(
+            maxReplicaCounts ->
+                metadata.updateDocument(
+                    current -> {
+                      SiteLayout next = change.apply(current.layout());
+                      requireCapacity(current.layout(), next, maxReplicaCounts);
+                      return current.withLayout(next);
+                    }));
+  }
+
+  private List<String> selectUnreachable(
+      SiteLayout layout, List<String> names, @Nullable String zone) {
+    for (String name : names) {
+      if (directory.isReachable(requireNode(layout, name).nodeId())) {
+        throw new OperationException(
+            REFUSED,
+            "node \"%s\" is reachable; stop it first, or use `node remove`".formatted(name));
+      }
+    }
+    List<String> selected =
+        layout.members().stream()
+            .filter(member -> names.contains(member.name()) || member.zone().equals(zone))
+            .filter(member -> member.isActive() || member.isAbsent())
+            .filter(member -> !directory.isReachable(member.nodeId()))
+            .map(Member::name)
+            .toList();
+    if (selected.isEmpty()) {
+      throw new OperationException(
+          INVALID_REQUEST,
+          "nodes=%s and zone=%s select no unreachable node with replicas; see `node list`"
+              .formatted(names, zone == null ? "none" : '"' + zone + '"'));
+    }
+    return selected;
+  }
+
+  private SiteLayout markInactive(SiteLayout layout, List<String> names, State state) {
     names.forEach(name -> requireNode(layout, name));
     long remainingCount =
         layout.members().stream()
@@ -223,11 +270,15 @@ public final class MembershipOperations {
     if (remainingCount < layout.getReplicationFactor()) {
       throw new OperationException(
           REFUSED,
-          "removing %s would leave %d active nodes, fewer than cluster.replication_factor = %d; add a node first, or use `node replace`"
-              .formatted(String.join(", ", names), remainingCount, layout.getReplicationFactor()));
+          "%s %s would leave %d active nodes, fewer than cluster.replication_factor = %d; add a node first, or use `node replace`"
+              .formatted(
+                  state == State.LEAVING ? "removing" : "evacuating",
+                  String.join(", ", names),
+                  remainingCount,
+                  layout.getReplicationFactor()));
     }
     return layout.changeMembers(
-        member -> names.contains(member.name()) ? member.withState(State.LEAVING) : member);
+        member -> names.contains(member.name()) ? member.withState(state) : member);
   }
 
   /** Nodes that do not answer are omitted, so that a failed node prevents no removal. */
@@ -283,8 +334,7 @@ public final class MembershipOperations {
   private static boolean isSettled(SiteLayout layout) {
     return layout.moves().isEmpty()
         && layout.countRemainingMoves() == 0
-        && layout.members().stream()
-            .allMatch(member -> member.isActive() || member.state() == State.DEAD);
+        && layout.members().stream().allMatch(member -> member.isActive() || member.isAbsent());
   }
 
   private NodeList describeLayout(SiteLayout layout) {

@@ -18,12 +18,19 @@ public record Member(
     ACTIVE,
     /** Unreachable for {@code cluster.dead_node_timeout}. It becomes active when it returns. */
     DEAD,
+    /** Like {@link #DEAD}, by an operator's command. Other zones may take its zone's share. */
+    EVACUATED,
     /** It is removed once it has no replica. */
     LEAVING
   }
 
   public boolean isActive() {
     return state == State.ACTIVE;
+  }
+
+  /** Returns whether other nodes hold this one's replicas until it returns. */
+  public boolean isAbsent() {
+    return state == State.DEAD || state == State.EVACUATED;
   }
 
   public Member withState(State value) {

@@ -60,13 +60,15 @@ final class RebalancePlanner {
     minCount = (int) (meanCount * (1 - TOLERANCE));
     maxCount = (int) Math.max(Math.ceil(meanCount), meanCount * (1 + TOLERANCE));
     // A zone whose nodes are dead still counts, so that its loss puts no majority into another.
-    long zoneCount =
-        siteMembers.stream()
-            .filter(member -> member.isActive() || member.state() == Member.State.DEAD)
-            .map(Member::zone)
-            .distinct()
-            .count();
-    zoneLimit = Placement.computeZoneLimit(replicationFactor, (int) zoneCount);
+    Set<String> zones = new TreeSet<>();
+    siteMembers.stream()
+        .filter(member -> member.isActive() || member.state() == Member.State.DEAD)
+        .forEach(member -> zones.add(member.zone()));
+    // The first node that returns to an evacuated zone cannot hold that zone's whole share.
+    siteMembers.stream()
+        .filter(member -> member.state() == Member.State.EVACUATED)
+        .forEach(member -> zones.remove(member.zone()));
+    zoneLimit = Placement.computeZoneLimit(replicationFactor, Math.max(1, zones.size()));
   }
 
   /**
@@ -74,15 +76,24 @@ final class RebalancePlanner {
    */
   static List<List<Integer>> computePlan(List<List<Integer>> replicas, List<Member> members) {
     var planner = new RebalancePlanner(replicas, members);
-    planner.replaceMisplacedReplicas();
+    planner.replaceMisplacedReplicas(/* includeActive= */ true);
     planner.fillUnderloadedNodes();
     planner.relieveOverloadedNodes();
     planner.balanceLeaders();
     return planner.plan.stream().map(List::copyOf).toList();
   }
 
-  /** Moves the replicas of inactive nodes, and those beyond their zone's limit. */
-  private void replaceMisplacedReplicas() {
+  /** Like {@link #computePlan}, but moves no replica of an active node. */
+  static List<List<Integer>> replaceInactiveNodes(
+      List<List<Integer>> replicas, List<Member> members) {
+    var planner = new RebalancePlanner(replicas, members);
+    planner.replaceMisplacedReplicas(/* includeActive= */ false);
+    planner.balanceLeaders();
+    return planner.plan.stream().map(List::copyOf).toList();
+  }
+
+  /** Moves the replicas of inactive nodes and, optionally, those beyond their zone's limit. */
+  private void replaceMisplacedReplicas(boolean includeActive) {
     for (int partition = 0; partition < plan.size(); partition++) {
       List<Integer> nodeIds =
           plan.get(partition).stream()
@@ -93,7 +104,7 @@ final class RebalancePlanner {
       for (int nodeId : nodeIds) {
         Member member = getMember(nodeId);
         List<Integer> replicaSet = getReplicaSet(partition);
-        if (member.isActive() && countInZone(replicaSet, nodeId) <= zoneLimit) {
+        if (member.isActive() && (!includeActive || countInZone(replicaSet, nodeId) <= zoneLimit)) {
           continue;
         }
         Optional<Step> best =
@@ -104,7 +115,7 @@ final class RebalancePlanner {
                     step ->
                         member.isActive()
                             ? computeZoneExcess(step) == 0
-                            : member.state() == Member.State.LEAVING || respectsZones(step))
+                            : member.state() != Member.State.DEAD || respectsZones(step))
                 .min(
                     Comparator.comparingInt(this::computeZoneExcess)
                         .thenComparingInt(step -> classifyCount(getCount(step.toNodeId()) + 1))

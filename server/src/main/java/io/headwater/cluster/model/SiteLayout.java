@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerMembers the removed nodes
  * @param placement the voters of each group when its last move ended
  * @param plan for each partition, the intended voters, with the preferred leader first
+ * @param fullPlan while some node is absent, the plan for its return; otherwise null
  * @param moves the moves in progress, at most one per partition
  * @param movedGroupIds the groups that have had other voters than their first ones
  */
@@ -28,6 +29,7 @@ public record SiteLayout(
     List<Member> formerMembers,
     Placement placement,
     List<List<Integer>> plan,
+    @Nullable List<List<Integer>> fullPlan,
     List<Move> moves,
     List<Integer> movedGroupIds) {
   public static final int METADATA_GROUP_ID = Slots.SLOT_COUNT;
@@ -36,7 +38,7 @@ public record SiteLayout(
 
   static SiteLayout createInitial(List<Member> members, Placement placement) {
     return new SiteLayout(
-        members, List.of(), placement, placement.replicas(), List.of(), List.of());
+        members, List.of(), placement, placement.replicas(), null, List.of(), List.of());
   }
 
   /** Returns whether the site still has exactly the nodes with which it was created. */
@@ -68,6 +70,11 @@ public record SiteLayout(
 
   public boolean isRemoved(int nodeId) {
     return formerMembers.stream().anyMatch(member -> member.nodeId() == nodeId);
+  }
+
+  public boolean isPlanned(int nodeId) {
+    return Stream.concat(plan.stream(), fullPlan == null ? Stream.empty() : fullPlan.stream())
+        .anyMatch(nodeIds -> nodeIds.contains(nodeId));
   }
 
   public @Nullable Move findMove(int partition) {
@@ -137,6 +144,7 @@ public record SiteLayout(
   /** Replaces the members, and the plan if the set of active nodes changes. */
   public SiteLayout withMembers(List<Member> value) {
     List<List<Integer>> newPlan = plan;
+    List<List<Integer>> newFullPlan = fullPlan;
     if (!listPlanInputs(value).equals(listPlanInputs(members))) {
       List<List<Integer>> expected = new ArrayList<>(placement.replicas());
       for (Move move : moves) {
@@ -144,9 +152,22 @@ public record SiteLayout(
           expected.set(move.partition(), move.applyTo(expected.get(move.partition())));
         }
       }
-      newPlan = RebalancePlanner.computePlan(expected, value);
+      if (Stream.concat(members.stream(), value.stream()).noneMatch(Member::isAbsent)) {
+        newPlan = RebalancePlanner.computePlan(expected, value);
+      } else {
+        var planner = new OutagePlanner(expected, value);
+        newFullPlan = fullPlan == null ? plan : fullPlan;
+        // Earlier releases stored no full plan for their dead nodes.
+        if (!listPermanentNodes(value).equals(listPermanentNodes(members))
+            || (fullPlan == null && members.stream().anyMatch(Member::isAbsent))) {
+          newFullPlan = planner.computeFullPlan(newFullPlan);
+        }
+        newPlan = planner.computePlan(newFullPlan);
+        newFullPlan = value.stream().anyMatch(Member::isAbsent) ? newFullPlan : null;
+      }
     }
-    return new SiteLayout(value, formerMembers, placement, newPlan, moves, movedGroupIds)
+    return new SiteLayout(
+            value, formerMembers, placement, newPlan, newFullPlan, moves, movedGroupIds)
         .adoptPreferredLeaders();
   }
 
@@ -161,12 +182,13 @@ public record SiteLayout(
         appendElement(formerMembers, member),
         placement,
         plan,
+        fullPlan,
         moves,
         movedGroupIds);
   }
 
   public SiteLayout withMoves(List<Move> value) {
-    return new SiteLayout(members, formerMembers, placement, plan, value, movedGroupIds);
+    return new SiteLayout(members, formerMembers, placement, plan, fullPlan, value, movedGroupIds);
   }
 
   /** Ends {@code move}, if it is in progress, with {@code voters} as the committed voters. */
@@ -182,6 +204,7 @@ public record SiteLayout(
         formerMembers,
         new Placement(List.copyOf(replicas), placement.metadataVoters()),
         plan,
+        fullPlan,
         moves.stream().filter(other -> !other.equals(move)).toList(),
         // A move can be undone before the log has any entry with a membership.
         move.isReverting(voters) ? movedGroupIds : markMoved(partition));
@@ -196,6 +219,7 @@ public record SiteLayout(
             formerMembers,
             new Placement(placement.replicas(), voters),
             plan,
+            fullPlan,
             moves,
             markMoved(SiteLayout.METADATA_GROUP_ID));
   }
@@ -206,9 +230,13 @@ public record SiteLayout(
 
   private static List<Map.Entry<Integer, Member.State>> listPlanInputs(List<Member> members) {
     return members.stream()
-        .filter(member -> member.isActive() || member.state() == Member.State.DEAD)
+        .filter(member -> member.isActive() || member.isAbsent())
         .map(member -> Map.entry(member.nodeId(), member.state()))
         .toList();
+  }
+
+  private static List<Integer> listPermanentNodes(List<Member> members) {
+    return listPlanInputs(members).stream().map(Map.Entry::getKey).toList();
   }
 
   private List<Integer> markMoved(int groupId) {
@@ -225,6 +253,7 @@ public record SiteLayout(
         formerMembers,
         new Placement(replicas, placement.metadataVoters()),
         plan,
+        fullPlan,
         moves,
         movedGroupIds);
   }

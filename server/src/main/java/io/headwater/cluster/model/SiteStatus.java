@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param waiting why the site is neither a working source nor a voter that has one, or null
  * @param unavailablePartitions partitions whose leader did not answer; their figures are aged
  * @param loadingPartitions partitions whose leader reports that they lack their data
+ * @param failureTolerance how many further replicas each partition can lose
  * @param outages what the unavailable and the loading partitions wait for
  */
 public record SiteStatus(
@@ -47,9 +48,19 @@ public record SiteStatus(
     @Nullable WaitCause waiting,
     List<Integer> unavailablePartitions,
     List<Integer> loadingPartitions,
+    @JsonUnwrapped FailureTolerance failureTolerance,
     List<Outage> outages,
     List<Node> nodes,
     @Nullable PromotionReport promotion) {
+
+  /**
+   * How many further replicas can fail before a partition stops; -1 if it has stopped.
+   *
+   * @param failureTolerance that of the worst partition
+   * @param maxFailureTolerance that of a partition with all its replicas
+   */
+  public record FailureTolerance(
+      int failureTolerance, int maxFailureTolerance, List<Integer> partitionFailureTolerances) {}
 
   /** The role of a site. */
   public enum Role {
@@ -186,6 +197,7 @@ public record SiteStatus(
    * @param writeFailure why the node cannot apply writes, or null
    * @param corruptFile this and the next four are those of {@link io.headwater.storage.StoreStatus}
    * @param outages the node's replicas that know no leader
+   * @param ledPartitions the partitions that the node leads
    */
   public record NodeReport(
       String version,
@@ -203,7 +215,15 @@ public record SiteStatus(
       double writeStallSeconds,
       long metadataRevision,
       List<Outage> outages,
+      List<LedPartition> ledPartitions,
       List<Link> links) {}
+
+  /**
+   * A partition, as its leader sees it.
+   *
+   * @param failureTolerance its current voters, minus a majority
+   */
+  public record LedPartition(int partition, long term, int failureTolerance) {}
 
   /**
    * One node's connection to another site. The counters start with the node's process.

@@ -9,6 +9,7 @@ import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.LocalNode.HostedReplica;
 import io.headwater.cluster.model.LocalNode.ScrubTotals;
 import io.headwater.cluster.model.Outage;
+import io.headwater.cluster.model.SiteStatus.LedPartition;
 import io.headwater.cluster.model.SiteStatus.NodeReport;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
@@ -22,6 +23,7 @@ import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.runtime.Release;
 import io.headwater.storage.StoreStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -152,7 +154,22 @@ public final class Procedures {
         store.writeStallSeconds(),
         metadata.getDocument().revision(),
         listLeaderlessPartitions(),
+        listLedPartitions(),
         node.getLinks());
+  }
+
+  private List<LedPartition> listLedPartitions() {
+    List<LedPartition> partitions = new ArrayList<>();
+    node.getReplicas()
+        .forEach(
+            (partition, replica) -> {
+              RaftGroup.Status status = replica.getRaftGroup().getStatus();
+              if (status.leaderNodeId() == context.getLocalNodeId()) {
+                partitions.add(
+                    new LedPartition(partition, status.term(), status.countSpareVoters()));
+              }
+            });
+    return partitions;
   }
 
   /**

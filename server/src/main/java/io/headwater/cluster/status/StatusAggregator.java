@@ -13,6 +13,8 @@ import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -147,10 +149,26 @@ public final class StatusAggregator {
         findWaitCause(),
         unavailable,
         List.copyOf(loadingCauses.keySet()),
+        combineFailureTolerances(unavailable),
         listOutages(loadingCauses, unavailable),
         nodes,
         // A document that lags the partitions may have missed a later promotion.
         promotion == null && epoch == directive.epoch() ? document.promotion() : promotion);
+  }
+
+  /** A partition whose leader has changed between two answers is assumed to tolerate nothing. */
+  private SiteStatus.FailureTolerance combineFailureTolerances(List<Integer> unavailable) {
+    List<Integer> tolerances = new ArrayList<>(Collections.nCopies(partitionCount, 0));
+    nodes.stream()
+        .flatMap(
+            node -> node.report() == null ? Stream.empty() : node.report().ledPartitions().stream())
+        .sorted(Comparator.comparingLong(SiteStatus.LedPartition::term))
+        .forEach(led -> tolerances.set(led.partition(), led.failureTolerance()));
+    unavailable.forEach(partition -> tolerances.set(partition, -1));
+    return new SiteStatus.FailureTolerance(
+        Collections.min(tolerances),
+        (document.layout().getReplicationFactor() - 1) / 2,
+        tolerances);
   }
 
   private @Nullable WaitCause findWaitCause() {

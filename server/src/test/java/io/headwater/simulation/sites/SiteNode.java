@@ -217,6 +217,15 @@ final class SiteNode {
         new Address(name, 1), new Address(name, 2), new Address(name, 3), new Address(name, 4));
   }
 
+  /** In every eighth seed, a site with a spare node re-creates the replicas of a stopped one. */
+  private NodeConfig.Rebalancing createRebalancing() {
+    NodeConfig.Rebalancing defaults = NodeConfig.Rebalancing.DEFAULT;
+    return deployment.simulator.getSeed() % 8 == 6
+        ? new NodeConfig.Rebalancing(
+            Duration.ofSeconds(1), defaults.movesPerNode(), defaults.snapshotMaxBytesPerSecond())
+        : defaults;
+  }
+
   private NodeConfig createConfig() {
     RunParameters parameters = deployment.parameters;
     return new NodeConfig(
@@ -234,7 +243,7 @@ final class SiteNode {
             parameters.partitionCount(),
             site.initialNodeCount,
             site.nodes.stream().map(SiteNode::getClusterNode).toList(),
-            NodeConfig.Rebalancing.DEFAULT),
+            createRebalancing()),
         new NodeConfig.Replication(
             Site.getName(0),
             parameters.queueMaxBytes() * parameters.partitionCount(),

@@ -1,0 +1,136 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.keyspace.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Node {@code a-N} is in the zone {@code z(N mod 3)}. */
+class ZoneTest {
+  private static final Pattern MEMBER_NAME = Pattern.compile("\nname = \"a-(\\d+)\"");
+
+  private CoreDeployment deployment;
+
+  @Test
+  void evacuatedZoneIsReplacedAndReturnsToItsFormerReplicas() {
+    startSite(12, 24);
+    List<List<String>> formerReplicas = listReplicas();
+    var writes = new BackgroundWrites(deployment, "a");
+    assertThat(getTolerance().partitionFailureTolerances()).hasSize(24).containsOnly(2);
+    List<String> lostNodes = List.of("a-2", "a-5", "a-8", "a-11");
+
+    lostNodes.forEach(deployment::crashNode);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(getTolerance().partitionFailureTolerances())
+        .isEqualTo(
+            formerReplicas.stream()
+                .map(names -> 2 - (int) names.stream().filter(lostNodes::contains).count())
+                .toList())
+        .contains(0);
+
+    deployment.awaitResult(getMembership().evacuateNodes(List.of(), "z2", true));
+    deployment.waitForStatus("a-1", status -> status.failureTolerance().failureTolerance() == 2);
+    List.of("a-3", "a-4").forEach(deployment::crashNode);
+    writes.assertAllKept("a-1");
+
+    List.of("a-3", "a-4", "a-2").forEach(deployment::startNode);
+    deployment.simulator.runFor(Duration.ofSeconds(15));
+    deployment.awaitResult(getMembership().listNodes(true));
+    assertThat(listPartitionsOf("a-2", listReplicas()))
+        .isEqualTo(listPartitionsOf("a-2", formerReplicas));
+
+    List.of("a-5", "a-8", "a-11").forEach(deployment::startNode);
+    deployment.simulator.runFor(Duration.ofSeconds(15));
+    deployment.awaitResult(getMembership().listNodes(true));
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listReplicas()).isEqualTo(formerReplicas);
+    writes.assertAllKept("a-2");
+
+    // The metadata group must also be spread over the three zones again.
+    for (int zone : List.of(0, 1)) {
+      List<String> names =
+          IntStream.rangeClosed(1, 12)
+              .filter(number -> number % 3 == zone)
+              .mapToObj(number -> "a-" + number)
+              .toList();
+      names.forEach(deployment::crashNode);
+      deployment.awaitResult(deployment.getOperations("a-2").getMembership().listNodes(true));
+      names.forEach(deployment::startNode);
+      deployment.simulator.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void stoppedPartitionHasNegativeTolerance() {
+    startSite(3, 3);
+
+    List.of("a-2", "a-3").forEach(deployment::crashNode);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(getTolerance())
+        .isEqualTo(new SiteStatus.FailureTolerance(-1, 1, List.of(-1, -1, -1)));
+  }
+
+  @Test
+  void evacuationIsRefusedWithItsCause() {
+    startSite(3, 3);
+    deployment.crashNode("a-2");
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    assertRefused(List.of("a-3"), null, "\"a-3\" is reachable");
+    assertRefused(List.of(), "z0", "select no unreachable node");
+    assertRefused(List.of("a-9"), null, "has no node \"a-9\"");
+    assertRefused(List.of(), "z2", "evacuating a-2 would leave 2 active nodes");
+  }
+
+  private void assertRefused(List<String> names, String zone, String cause) {
+    assertThatThrownBy(
+            () -> deployment.awaitResult(getMembership().evacuateNodes(names, zone, false)))
+        .hasMessageContaining(cause);
+  }
+
+  private void startSite(int nodeCount, int partitionCount) {
+    deployment =
+        new CoreDeployment(
+            1,
+            List.of("a"),
+            nodeCount,
+            partitionCount,
+            text ->
+                MEMBER_NAME
+                    .matcher(text)
+                    .replaceAll(
+                        name -> "$0\nzone = \"z" + Integer.parseInt(name.group(1)) % 3 + '"'),
+            _ -> {});
+    deployment.waitUntilReady();
+    deployment.simulator.runFor(Duration.ofSeconds(2));
+  }
+
+  private MembershipOperations getMembership() {
+    return deployment.getOperations("a-1").getMembership();
+  }
+
+  private SiteStatus.FailureTolerance getTolerance() {
+    return deployment.getStatus("a-1").failureTolerance();
+  }
+
+  private List<List<String>> listReplicas() {
+    return deployment.getCore("a-1").getTopology().partitions().stream()
+        .map(partition -> partition.replicas().stream().map(Topology.Node::name).sorted().toList())
+        .toList();
+  }
+
+  private static List<Integer> listPartitionsOf(String name, List<List<String>> replicas) {
+    return IntStream.range(0, replicas.size())
+        .filter(index -> replicas.get(index).contains(name))
+        .boxed()
+        .toList();
+  }
+}
