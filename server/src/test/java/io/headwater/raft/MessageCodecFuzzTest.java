@@ -26,6 +26,7 @@ class MessageCodecFuzzTest {
           MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 1, 7
         },
         new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0},
+        new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 5, 0},
         new byte[] {MessageCodec.FORMAT_VERSION, 0, 0, 0, 0, 0, 10, 0, 0, 0});
 
     assertThat(types).containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());

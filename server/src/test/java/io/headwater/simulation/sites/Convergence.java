@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.cluster.membership.MembershipOperations;
+import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.record.Key;
 import io.headwater.replication.state.ReplicationStatus.State;
@@ -212,6 +213,7 @@ final class Convergence {
     return site.joiningNode == null
         && list != null
         && list.settled()
+        && list.nodes().stream().allMatch(node -> node.state() == Member.State.ACTIVE)
         && list.nodes().size() == site.nodes.size();
   }
 
