@@ -56,6 +56,7 @@ public final class Main {
           ServerCommand.class,
           CreateCommand.class,
           StatusCommand.class,
+          HotKeysCommand.class,
           FullsyncCommand.class,
           VerifyCommand.class,
           TreeCommand.class,

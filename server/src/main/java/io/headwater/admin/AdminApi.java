@@ -44,6 +44,9 @@ final class AdminApi {
     addQuery("/readyz", () -> CompletableFuture.completedFuture(checkReadiness(readiness)));
     addQuery("/metrics", () -> operations.getStatus().thenApply(metrics::exportMetrics));
     addQuery("/v1/status", () -> operations.getStatus().thenApply(AdminResponse::createJson));
+    addQuery(
+        "/v1/hot-keys",
+        () -> operations.getHotKeys().listHotKeys().thenApply(AdminResponse::createJson));
     addOperation(
         "/v1/fullsync",
         List.of("sink", "wait"),

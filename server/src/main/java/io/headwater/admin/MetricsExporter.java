@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Renders a {@link SiteStatus} and the JVM's metrics in the Prometheus text format. Every node
- * exports the figures of the whole site; those named {@code node_}, {@code client_} and {@code
- * link_} are its own.
+ * exports the figures of the whole site; those named {@code node_}, {@code client_}, {@code
+ * partition_} and {@code link_} are its own.
  */
 final class MetricsExporter {
   private final String nodeName;
@@ -297,6 +297,19 @@ final class MetricsExporter {
         "Time that writers have waited for the store",
         labels,
         report.writeStallSeconds());
+    for (SiteStatus.LedPartition led : report.ledPartitions()) {
+      Labels partition = labels.add("partition", Integer.toString(led.partition()));
+      samples.addCounter(
+          "partition_requests", "Requests run as the leader", partition, led.requestCount());
+      samples.addGauge("partition_keys", "Keys", partition, (double) led.keyCount());
+      samples.addGauge(
+          "partition_record_bytes", "Uncompressed records", partition, (double) led.recordBytes());
+      samples.addGauge(
+          "partition_failure_tolerance",
+          "Further replicas that can fail",
+          partition,
+          led.failureTolerance());
+    }
     for (SiteStatus.Link link : report.links()) {
       Labels linkLabels = labels.add("remote_site", link.site());
       samples.addFlag("link_connected", "The other site answers", linkLabels, link.connected());

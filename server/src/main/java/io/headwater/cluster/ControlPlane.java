@@ -45,6 +45,7 @@ import io.headwater.cluster.sites.SinkMembership;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteGossip;
 import io.headwater.cluster.sites.SiteSupervisor;
+import io.headwater.cluster.status.HotKeyCollector;
 import io.headwater.cluster.status.LagReports;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
@@ -198,12 +199,14 @@ public final class ControlPlane {
     dataOperations.registerHandlers(server);
     var copyOperations = new CopyOperations(context, metadata, calls, directory, node);
     copyOperations.registerHandlers(server);
+    HotKeyCollector.registerHandler(server, node);
     ForwardedScans.registerHandler(server, node.getKeyValueService());
     operations =
         new SiteOperations(
             sites,
             supervisor.getQueries(),
             new RemoteKeyCounts(remoteCalls, collector),
+            new HotKeyCollector(context, metadata, directory, calls),
             new KeyLookup(context, metadata, dataOperations, remoteCalls),
             new MembershipOperations(
                 context,
@@ -467,7 +470,7 @@ public final class ControlPlane {
     discovery.handleTick();
     replicas.reconcileReplicas();
     updateSiteMarker();
-    controller.handleTick();
+    controller.handleTick(collector.getLastStatus());
     moves.handleTick();
     supervisor.handleTick(operations::resumeSource);
     reconciler.reconcileDocument();

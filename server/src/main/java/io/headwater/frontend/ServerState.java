@@ -10,6 +10,7 @@ import io.headwater.frontend.commands.ClusterCommands;
 import io.headwater.frontend.commands.ConnectionCommands;
 import io.headwater.frontend.commands.InfoCommands;
 import io.headwater.frontend.commands.IntrospectionCommands;
+import io.headwater.frontend.commands.SlotStatsCommand;
 import io.headwater.frontend.commands.SlowLog;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.frontend.dispatch.KeyPreparer;
@@ -92,6 +93,7 @@ final class ServerState implements AutoCloseable {
     WaitCommand.addCommands(connectionRows, node, scheduler);
     new InfoCommands(node, scheduler).addCommands(slowRows);
     new ClusterCommands(node, /* tls= */ security != null).addCommands(slowRows);
+    new SlotStatsCommand(node).addCommands(slowRows);
     slowLog.addCommands(slowRows, adminRows);
     TransactionState.addCommands(
         new ServerCommands("transaction", rows), ClientSession::getTransaction);

@@ -1,7 +1,10 @@
 package io.headwater.keyspace;
 
 import io.headwater.record.Key;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs operations on the partitions of this node. Methods are thread-safe and do not block. */
 public interface KeyValueService {
@@ -31,6 +34,12 @@ public interface KeyValueService {
 
   /** Returns the number of keys in the local replica, which may be stale; 0 without one. */
   long getKeyCount(int partition);
+
+  /**
+   * Returns the current key counts of at least the non-empty ones of {@code slots}, which belong to
+   * {@code partition}. With fewer than 256 partitions, those of large slots are estimates.
+   */
+  CompletableFuture<Map<Integer, Long>> countKeysBySlot(int partition, BitSet slots);
 
   /** Returns whether some partition of the site is known to lack its data. */
   default boolean isLoading() {

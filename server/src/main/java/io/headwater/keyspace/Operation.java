@@ -57,6 +57,11 @@ public interface Operation {
     return 1;
   }
 
+  /** Returns the keys of the request at {@code index}, which is below {@link #getTaskCount}. */
+  default List<Key> getTaskKeys(int index) {
+    return getKeys();
+  }
+
   /** Returns the size of the arguments. */
   default long getArgumentBytes() {
     return 0;

@@ -3,6 +3,7 @@ package io.headwater.node;
 import io.headwater.cluster.ControlPlane;
 import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.cluster.model.ControlContext;
+import io.headwater.cluster.model.HotKey;
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.SiteOperations;
@@ -21,12 +22,15 @@ import io.headwater.link.LinkStatistics;
 import io.headwater.link.Packet;
 import io.headwater.link.SiteLink;
 import io.headwater.link.gateway.LinkHub;
+import io.headwater.partition.read.SlotKeyCounter;
 import io.headwater.partition.scheduling.LeaderPermits;
 import io.headwater.partition.scheduling.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftHost;
 import io.headwater.record.Key;
+import io.headwater.record.Slots;
 import io.headwater.replication.ReplicatedPartition;
+import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.state.ReadAdmission;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.replication.state.ReplicationConfig;
@@ -39,13 +43,13 @@ import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +63,6 @@ public final class NodeCore implements KeyValueService {
   /** Gives the pool of a {@link HeapBudget} 32 MiB of the smallest heap. */
   private static final int HEAP_BUDGET_DIVISOR = 20;
 
-  private final LongAdder operationCount = new LongAdder();
   private static final Duration RECLAIM_PERIOD = Duration.ofSeconds(3);
 
   private final NodeConfig config;
@@ -72,7 +75,7 @@ public final class NodeCore implements KeyValueService {
   private final NodeForwarder forwarder;
   private final StallMonitor stallMonitor;
   private final DelayMonitor delayMonitor;
-  private final List<LongAdder> leaderRequestCounts;
+  private final PartitionStatistics statistics;
   private volatile ReplicationConfig replicationConfig;
 
   /**
@@ -90,9 +93,8 @@ public final class NodeCore implements KeyValueService {
     this.config = config;
     stallMonitor = new StallMonitor(resources);
     delayMonitor = new DelayMonitor(resources);
-    leaderRequestCounts =
-        Stream.generate(LongAdder::new).limit(config.cluster().partitionCount()).toList();
     Clock clock = resources.logEnvironment().clock();
+    statistics = new PartitionStatistics(config.cluster().partitionCount(), clock);
     StoredMetadata stored = StoredMetadata.loadFrom(resources.store(), config.cluster().site());
     mesh =
         new PeerMesh(
@@ -191,12 +193,16 @@ public final class NodeCore implements KeyValueService {
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();
     resources.controlScheduler().scheduleRepeatedly(RECLAIM_PERIOD, this::reclaimSpace);
+    resources
+        .controlScheduler()
+        .scheduleRepeatedly(
+            PartitionStatistics.TICK_PERIOD, () -> statistics.handleTick(replicas.getReplicas()));
   }
 
   @Override
   public void submitReads(
       int partition, boolean followerAllowed, List<? extends Operation> operations) {
-    countOperations(partition, followerAllowed, operations);
+    statistics.countOperations(partition, followerAllowed, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitReads(followerAllowed, operations);
@@ -205,7 +211,7 @@ public final class NodeCore implements KeyValueService {
 
   @Override
   public void submitWrites(int partition, List<? extends Operation> operations) {
-    countOperations(partition, /* followerAllowed= */ false, operations);
+    statistics.countOperations(partition, /* followerAllowed= */ false, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
       hosted.getReplica().submitWrites(operations);
@@ -232,6 +238,20 @@ public final class NodeCore implements KeyValueService {
             0,
             hosted.getReplica().getStore().getKeyCount()
                 - hosted.getReplica().getAppliedState().getUnpublishedKeyCount());
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> countKeysBySlot(int partition, BitSet slots) {
+    ReplicatedPartition hosted = findPartition(partition);
+    if (hosted == null) {
+      return CompletableFuture.failedFuture(new NotLeaderException(partition));
+    }
+    int partitionCount = config.cluster().partitionCount();
+    var partitionSlots = new BitSet();
+    partitionSlots.set(
+        Slots.getFirstSlot(partition, partitionCount),
+        Slots.getFirstSlot(partition + 1, partitionCount));
+    return SlotKeyCounter.countKeys(hosted.getReplica(), partitionSlots, slots);
   }
 
   public PeerNetwork getPeerNetwork() {
@@ -278,18 +298,6 @@ public final class NodeCore implements KeyValueService {
   /** Stops all Raft groups and closes the log. The schedulers must run until this completes. */
   public CompletableFuture<?> stopConsensus() {
     return raftHost.close();
-  }
-
-  private void countOperations(
-      int partition, boolean followerAllowed, List<? extends Operation> operations) {
-    operationCount.add(operations.size());
-    if (!followerAllowed) {
-      int requestCount = 0;
-      for (int index = 0; index < operations.size(); index++) {
-        requestCount += operations.get(index).getTaskCount();
-      }
-      leaderRequestCounts.get(partition).add(requestCount);
-    }
   }
 
   /** Returns the replica that may run {@code operations}, or fails them and returns null. */
@@ -441,12 +449,22 @@ public final class NodeCore implements KeyValueService {
 
     @Override
     public long getOperationCount() {
-      return operationCount.sum();
+      return statistics.getOperationCount();
     }
 
     @Override
     public long getLeaderRequestCount(int partition) {
-      return leaderRequestCounts.get(partition).sum();
+      return statistics.getLeaderRequestCount(partition);
+    }
+
+    @Override
+    public long getRecordBytes(int partition) {
+      return statistics.getRecordBytes(partition);
+    }
+
+    @Override
+    public List<HotKey> listHotKeys(int maxCount) {
+      return statistics.listHotKeys(maxCount);
     }
 
     @Override

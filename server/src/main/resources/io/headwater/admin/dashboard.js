@@ -11,6 +11,8 @@
 const REFRESH_PERIOD_MILLIS = 1000;
 const REFRESH_TIMEOUT_MILLIS = 3000;
 const LOOKUP_TIMEOUT_MILLIS = 20000;
+const HOT_KEY_PERIOD_MILLIS = 5000;
+const HOT_KEY_COUNT = 10;
 const MAX_SAMPLE_COUNT = 900;
 
 /** @type {SampleHistory} */
@@ -78,6 +80,20 @@ async function refreshPage() {
   setTimeout(refreshPage, REFRESH_PERIOD_MILLIS);
 }
 
+/** @type {() => Promise<void>} */
+async function refreshHotKeys() {
+  try {
+    /** @type {{keys: {key: string, requests_per_second: number}[]}} */
+    const {keys} = await fetchJson("/v1/hot-keys");
+    setChildren("hot-keys", keys.length === 0 ? createElement("p", "note", "No requests in the last 5 s.")
+      : createElement("table", "", createRow("th", ["Requests/s", "Key"]), ...keys.slice(0, HOT_KEY_COUNT)
+          .map(({key, requests_per_second: rate}) => createRow("td", [formatCount(Math.ceil(rate)), key]))));
+  } catch (error) {
+    setChildren("hot-keys", createElement("p", "note", String(error)));
+  }
+  setTimeout(refreshHotKeys, HOT_KEY_PERIOD_MILLIS);
+}
+
 /** @type {(entry: KeyEntry) => HTMLElement} */
 const createVersionRow = ({site, key}) => createRow("td", !key
   ? [site, "–", createBadge("error", "no answer")]
@@ -115,3 +131,4 @@ async function lookUpKey(event) {
 
 getElement("key-form").addEventListener("submit", lookUpKey);
 refreshPage();
+refreshHotKeys();

@@ -10,8 +10,10 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Slots;
 import io.headwater.record.Version;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,10 +22,12 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** An in-memory {@link KeyValueService} whose submissions a test can hold, reorder and fail. */
 final class MemoryService implements KeyValueService {
@@ -137,6 +141,17 @@ final class MemoryService implements KeyValueService {
   @Override
   public synchronized long getKeyCount(int partition) {
     return keyspaces.containsKey(partition) ? keyspaces.get(partition).getKeyCount() : 0;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Map<Integer, Long>> countKeysBySlot(
+      int partition, BitSet slots) {
+    MemoryKeyspace keyspace = keyspaces.getOrDefault(partition, new MemoryKeyspace());
+    return CompletableFuture.completedFuture(
+        keyspace.records.keySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> Slots.computeSlot(key.getBytes()), Collectors.counting())));
   }
 
   @Override

@@ -45,6 +45,28 @@ class NodeCommandsTest {
     assertThat(client.callCommands("FLUSHALL", "DBSIZE")).containsExactly("+OK", ":0");
   }
 
+  /** The expected errors are those of Valkey 9.1. */
+  @Test
+  void slotStatsRejectsInvalidArguments() throws IOException {
+    assertThat(
+            client.callCommands(
+                "CLUSTER SLOT-STATS ORDERBY x",
+                "CLUSTER SLOT-STATS ORDERBY key-count LIMIT 0",
+                "CLUSTER SLOT-STATS ORDERBY key-count LIMIT",
+                "CLUSTER SLOT-STATS ORDERBY key-count ASC DESC",
+                "CLUSTER SLOT-STATS SLOTSRANGE 5 4",
+                "CLUSTER SLOT-STATS SLOTSRANGE 1 16384",
+                "CLUSTER SLOT-STATS SLOTSRANGE 1"))
+        .containsExactly(
+            "-ERR Unrecognized sort metric for ORDERBY.",
+            "-ERR Limit has to lie in between 1 and 16384 (maximum number of slots).",
+            "-ERR syntax error",
+            "-ERR Multiple filters of the same type are disallowed.",
+            "-ERR Start slot number 5 is greater than end slot number 4",
+            "-ERR Invalid or out of range slot",
+            "-ERR unknown subcommand or wrong number of arguments for 'slot-stats'. Try CLUSTER HELP.");
+  }
+
   @Test
   void randomKeyPassesABoundedNumberOfQuarantinedKeys() throws IOException {
     server.service.quarantinesScannedKeys = true;

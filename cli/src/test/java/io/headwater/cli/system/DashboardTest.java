@@ -103,6 +103,16 @@ class DashboardTest {
   }
 
   @Test
+  void showsTheBusiestKeyAsText() throws IOException {
+    deployment.start(1, 1, FEW_PARTITIONS);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    try (var _ = new WriteLoad(data, List.of("<b>hot</b>"), 10, 1, WriteLoad.Mix.SETS)) {
+      openDashboard(SOURCE);
+      browser.awaitText("#hot-keys", "<b>hot</b>");
+    }
+  }
+
+  @Test
   void showsOnlyTheResultOfTheLastLookup() throws IOException {
     deployment.start(1, 1, FEW_PARTITIONS);
     new ExpectedData(deployment.getClient(SOURCE)).writeKeys(List.of("first"), 10);

@@ -7,11 +7,12 @@ import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Names each partition's preferred leader: the first of its replicas, unless the metadata leader
@@ -39,6 +40,7 @@ public final class LeaderBalancer {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final Map<Integer, Double> requestRates = new TreeMap<>();
+  private final Map<Integer, Double> lastRequestRates = new TreeMap<>();
   private SortedMap<Integer, Integer> assignments = new TreeMap<>();
   private Map<Integer, Double> lastReducedWeights = Map.of();
   private boolean loadAware;
@@ -73,11 +75,13 @@ public final class LeaderBalancer {
         .measurements()
         .requestRates()
         .forEach(
-            (partition, rate) ->
-                requestRates.merge(
-                    partition,
-                    (double) rate,
-                    (mean, sample) -> mean + RATE_SMOOTHING * (sample - mean)));
+            (partition, rate) -> {
+              lastRequestRates.put(partition, (double) rate);
+              requestRates.merge(
+                  partition,
+                  (double) rate,
+                  (mean, sample) -> mean + RATE_SMOOTHING * (sample - mean));
+            });
     if (isPlanner(senderNodeId)
         && heartbeat.announcement().claims().stream()
             .anyMatch(claim -> claim.groupId() == SiteLayout.METADATA_GROUP_ID)) {
@@ -119,14 +123,19 @@ public final class LeaderBalancer {
       leaders[partition] =
           weights.containsKey(preferred) ? preferred : directory.findLeader(partition);
     }
-    var planner = new LeaderPlanner(replicas, computeLoads(leaders), weights, leaders);
+    loadAware =
+        findMaxNodeRate(requestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
+    double[] loads = computeLoads(loadAware ? requestRates : Map.of(), leaders.length);
+    var planner = new LeaderPlanner(replicas, loads, weights, leaders);
     if (!reducedWeights.isEmpty()) {
       planner.evictLeaders();
     }
     planner.restoreDefaultLeaders();
     // Replica moves change the default leaders, and balance their number themselves.
     boolean imbalanced =
-        planner.isImbalanced() && (layout.moves().isEmpty() || !reducedWeights.isEmpty());
+        planner.isImbalanced()
+            && confirmImbalance(replicas, weights, leaders)
+            && (layout.moves().isEmpty() || !reducedWeights.isEmpty());
     if (imbalanced
         && (context.hasPassed(imbalanceDeadlineNanos)
             || !reducedWeights.equals(lastReducedWeights))) {
@@ -148,17 +157,29 @@ public final class LeaderBalancer {
     assignments = next;
   }
 
-  private double[] computeLoads(int[] leaders) {
-    double[] loads = new double[leaders.length];
+  /** The mean rates remain high after a burst, so the last rates must confirm an imbalance. */
+  private boolean confirmImbalance(
+      List<List<Integer>> replicas, Map<Integer, Double> weights, int[] leaders) {
+    boolean loaded =
+        loadAware && findMaxNodeRate(lastRequestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / 2.0;
+    double[] loads = computeLoads(loaded ? lastRequestRates : Map.of(), leaders.length);
+    return new LeaderPlanner(replicas, loads, weights, leaders).isImbalanced();
+  }
+
+  private static double findMaxNodeRate(Map<Integer, Double> rates, int[] leaders) {
     Map<Integer, Double> nodeRates = new TreeMap<>();
     for (int partition = 0; partition < leaders.length; partition++) {
-      loads[partition] = requestRates.getOrDefault(partition, 0.0);
-      nodeRates.merge(leaders[partition], loads[partition], Double::sum);
+      nodeRates.merge(leaders[partition], rates.getOrDefault(partition, 0.0), Double::sum);
     }
-    double minRate = MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
-    loadAware = nodeRates.values().stream().anyMatch(rate -> rate >= minRate);
-    double baseLoad = BASE_LOAD_SHARE * Arrays.stream(loads).average().orElse(0);
-    Arrays.setAll(loads, partition -> loadAware ? baseLoad + loads[partition] : 1);
-    return loads;
+    return Collections.max(nodeRates.values());
+  }
+
+  /** Without {@code rates}, all partitions have the same load. */
+  private static double[] computeLoads(Map<Integer, Double> rates, int partitionCount) {
+    double meanRate = rates.values().stream().mapToDouble(rate -> rate).sum() / partitionCount;
+    double baseLoad = Math.max(1, BASE_LOAD_SHARE * meanRate);
+    return IntStream.range(0, partitionCount)
+        .mapToDouble(partition -> baseLoad + rates.getOrDefault(partition, 0.0))
+        .toArray();
   }
 }

@@ -9,6 +9,7 @@ import io.headwater.cluster.model.Move;
 import io.headwater.cluster.model.Placement;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata leader's part of membership changes: it changes the states of nodes, starts and
@@ -45,19 +47,22 @@ public final class MembershipController {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final ReplicaCapacities capacities;
+  private final SizeBalancer sizeBalancer;
   private final Map<Integer, Reachability> reachabilities = new HashMap<>();
 
   public MembershipController(
       ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
     this.capacities = new ReplicaCapacities(context, calls);
+    this.sizeBalancer = new SizeBalancer(context.clock());
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
   }
 
   /** Runs on all nodes, so that a new leader knows for how long each node has been down. */
-  public void handleTick() {
+  public void handleTick(@Nullable SiteStatus lastStatus) {
     SiteMetadata document = metadata.getDocument();
+    sizeBalancer.handleTick(document.layout(), lastStatus);
     for (Member member : document.members()) {
       boolean reachable = directory.isReachable(member.nodeId());
       Reachability previous = reachabilities.get(member.nodeId());
@@ -81,7 +86,8 @@ public final class MembershipController {
     if (!metadata.isLeader() || document.revision() == 0) {
       return document;
     }
-    SiteLayout layout = cancelBlockedMoves(updateStates(document.layout()));
+    SiteLayout layout =
+        cancelBlockedMoves(updateStates(sizeBalancer.planReplicas(document.layout())));
     layout = startMoves(layout, document.revision() + 1);
     RaftGroup.Status status = metadata.getRaftGroup().getStatus();
     if (status.membershipCommitted()) {

@@ -96,6 +96,12 @@ public interface LocalNode {
   /** Returns the number of requests for {@code partition} that only its leader may run. */
   long getLeaderRequestCount(int partition);
 
+  /** Returns the uncompressed size of the local replica's records, as of a few seconds ago. */
+  long getRecordBytes(int partition);
+
+  /** Returns the keys with the most recent requests at this node, the busiest first. */
+  List<HotKey> listHotKeys(int maxCount);
+
   /** Returns the means since the last call. */
   Delays pollDelays();
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans around absent nodes. The <i>full plan</i> places replicas as if they were active, and the
@@ -16,12 +17,15 @@ import java.util.stream.IntStream;
  */
 final class OutagePlanner {
   private final List<Member> members;
+  private final @Nullable List<Double> partitionSizes;
   private final Map<Integer, Member> membersById;
 
   /** Each partition's voters once the moves in progress have ended. */
   private final List<List<Integer>> replicas;
 
-  OutagePlanner(List<List<Integer>> replicas, List<Member> members) {
+  OutagePlanner(
+      List<List<Integer>> replicas, List<Member> members, @Nullable List<Double> partitionSizes) {
+    this.partitionSizes = partitionSizes;
     this.replicas = replicas;
     this.members = members;
     membersById = members.stream().collect(Collectors.toMap(Member::nodeId, member -> member));
@@ -53,7 +57,8 @@ final class OutagePlanner {
         adapted,
         members.stream()
             .map(member -> member.isAbsent() ? member.withState(Member.State.ACTIVE) : member)
-            .toList());
+            .toList(),
+        partitionSizes);
   }
 
   /** Returns {@code fullPlan} with substitutes, the present ones where possible. */
@@ -73,7 +78,7 @@ final class OutagePlanner {
             .toList();
     return plan.equals(fullPlan) && members.stream().noneMatch(Member::isAbsent)
         ? fullPlan
-        : RebalancePlanner.replaceInactiveNodes(plan, members);
+        : RebalancePlanner.replaceInactiveNodes(plan, members, partitionSizes);
   }
 
   /** Replaces {@code nodeId} in {@code nodeIds} by a voter of {@code partition} that they lack. */

@@ -15,15 +15,20 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a balanced placement from the current one by replacing single replicas. Among equally
- * useful replacements it takes the one that leaves the fewest distinct replica sets.
- * journal/membership.md compares the results with the lower bounds.
+ * useful replacements it takes the one that leaves the fewest distinct replica sets. A replica
+ * counts by its partition's size relative to the mean, if sizes are given. journal/membership.md
+ * compares the results with the lower bounds.
  */
 final class RebalancePlanner {
   /** A node within this fraction of the mean replica count causes no move. */
   private static final double TOLERANCE = 0.1;
+
+  /** A move must narrow the gap between its nodes by this much, so that planning ends. */
+  private static final double MIN_GAIN = 0.5;
 
   private record Step(List<Integer> replicaSet, int fromNodeId, int toNodeId) {
     List<Integer> computeResult() {
@@ -36,24 +41,29 @@ final class RebalancePlanner {
 
   private final List<List<Integer>> plan = new ArrayList<>();
   private final Map<Integer, Member> members = new HashMap<>();
-  private final Map<Integer, Integer> activeReplicaCounts = new TreeMap<>();
+  private final Map<Integer, Double> activeReplicaCounts = new TreeMap<>();
   private final Map<List<Integer>, TreeSet<Integer>> partitionsBySet = new LinkedHashMap<>();
+  private final List<Double> sizes;
   private final double meanCount;
   private final int minCount;
   private final int maxCount;
   private final int zoneLimit;
 
-  private RebalancePlanner(List<List<Integer>> replicas, List<Member> siteMembers) {
+  private RebalancePlanner(
+      List<List<Integer>> replicas,
+      List<Member> siteMembers,
+      @Nullable List<Double> partitionSizes) {
+    sizes = partitionSizes == null ? Collections.nCopies(replicas.size(), 1.0) : partitionSizes;
     for (Member member : siteMembers) {
       members.put(member.nodeId(), member);
       if (member.isActive()) {
-        activeReplicaCounts.put(member.nodeId(), 0);
+        activeReplicaCounts.put(member.nodeId(), 0.0);
       }
     }
     for (List<Integer> nodeIds : replicas) {
       plan.add(new ArrayList<>(nodeIds));
       indexPartition(plan.size() - 1);
-      nodeIds.forEach(nodeId -> changeCount(nodeId, 1));
+      nodeIds.forEach(nodeId -> changeCount(nodeId, sizes.get(plan.size() - 1)));
     }
     int replicationFactor = replicas.getFirst().size();
     meanCount = (double) replicas.size() * replicationFactor / activeReplicaCounts.size();
@@ -74,8 +84,9 @@ final class RebalancePlanner {
   /**
    * Returns each partition's voters, preferred leader first. {@code members} has an active node.
    */
-  static List<List<Integer>> computePlan(List<List<Integer>> replicas, List<Member> members) {
-    var planner = new RebalancePlanner(replicas, members);
+  static List<List<Integer>> computePlan(
+      List<List<Integer>> replicas, List<Member> members, @Nullable List<Double> partitionSizes) {
+    var planner = new RebalancePlanner(replicas, members, partitionSizes);
     planner.replaceMisplacedReplicas(/* includeActive= */ true);
     planner.fillUnderloadedNodes();
     planner.relieveOverloadedNodes();
@@ -85,8 +96,8 @@ final class RebalancePlanner {
 
   /** Like {@link #computePlan}, but moves no replica of an active node. */
   static List<List<Integer>> replaceInactiveNodes(
-      List<List<Integer>> replicas, List<Member> members) {
-    var planner = new RebalancePlanner(replicas, members);
+      List<List<Integer>> replicas, List<Member> members, @Nullable List<Double> partitionSizes) {
+    var planner = new RebalancePlanner(replicas, members, partitionSizes);
     planner.replaceMisplacedReplicas(/* includeActive= */ false);
     planner.balanceLeaders();
     return planner.plan.stream().map(List::copyOf).toList();
@@ -95,11 +106,12 @@ final class RebalancePlanner {
   /** Moves the replicas of inactive nodes and, optionally, those beyond their zone's limit. */
   private void replaceMisplacedReplicas(boolean includeActive) {
     for (int partition = 0; partition < plan.size(); partition++) {
+      double size = sizes.get(partition);
       List<Integer> nodeIds =
           plan.get(partition).stream()
               .sorted(
                   Comparator.comparing((Integer nodeId) -> getMember(nodeId).isActive())
-                      .thenComparingInt(nodeId -> -getCount(nodeId)))
+                      .thenComparingDouble(nodeId -> -getCount(nodeId)))
               .toList();
       for (int nodeId : nodeIds) {
         Member member = getMember(nodeId);
@@ -118,9 +130,10 @@ final class RebalancePlanner {
                             : member.state() != Member.State.DEAD || respectsZones(step))
                 .min(
                     Comparator.comparingInt(this::computeZoneExcess)
-                        .thenComparingInt(step -> classifyCount(getCount(step.toNodeId()) + 1))
+                        .thenComparingDouble(
+                            step -> classifyCount(getCount(step.toNodeId()) + size))
                         .thenComparingInt(this::computeSetCountChange)
-                        .thenComparingInt(step -> getCount(step.toNodeId())));
+                        .thenComparingDouble(step -> getCount(step.toNodeId())));
         if (best.isPresent()) {
           applyStep(partition, best.get());
         }
@@ -133,7 +146,7 @@ final class RebalancePlanner {
     targets.removeIf(
         nodeId -> getCount(nodeId) >= Math.max(minCount, Math.min(1, (int) meanCount)));
     while (!targets.isEmpty()) {
-      int target = Collections.min(targets, Comparator.comparingInt(this::getCount));
+      int target = Collections.min(targets, Comparator.comparingDouble(this::getCount));
       if (getCount(target) >= (int) meanCount
           || !applyBestStep(nodeId -> getCount(nodeId) > minCount, List.of(target))) {
         targets.remove(target);
@@ -166,17 +179,26 @@ final class RebalancePlanner {
                 Comparator.comparing(
                         (Step step) -> getCount(step.fromNodeId()) <= Math.ceil(meanCount))
                     .thenComparingInt(this::computeSetCountChange)
-                    .thenComparingInt(
+                    .thenComparingDouble(
                         step -> getCount(step.toNodeId()) - getCount(step.fromNodeId())));
-    best.ifPresent(step -> applyStep(getPartitions(step.replicaSet()).last(), step));
+    best.ifPresent(step -> applyStep(findSmallestPartition(step.replicaSet()), step));
     return best.isPresent();
   }
 
   private Stream<Step> listSteps(List<Integer> replicaSet, int source, List<Integer> targets) {
+    double minDifference = sizes.get(findSmallestPartition(replicaSet)) + MIN_GAIN;
     return targets.stream()
-        .filter(target -> !replicaSet.contains(target) && getCount(source) - getCount(target) >= 2)
+        .filter(
+            target ->
+                !replicaSet.contains(target)
+                    && getCount(source) - getCount(target) >= minDifference)
         .map(target -> new Step(replicaSet, source, target))
         .filter(this::respectsZones);
+  }
+
+  private int findSmallestPartition(List<Integer> replicaSet) {
+    return Collections.min(
+        getPartitions(replicaSet).descendingSet(), Comparator.comparing(sizes::get));
   }
 
   private void balanceLeaders() {
@@ -215,8 +237,8 @@ final class RebalancePlanner {
     }
     Collections.replaceAll(plan.get(partition), step.fromNodeId(), step.toNodeId());
     indexPartition(partition);
-    changeCount(step.fromNodeId(), -1);
-    changeCount(step.toNodeId(), 1);
+    changeCount(step.fromNodeId(), -sizes.get(partition));
+    changeCount(step.toNodeId(), sizes.get(partition));
   }
 
   private int computeSetCountChange(Step step) {
@@ -239,7 +261,7 @@ final class RebalancePlanner {
   }
 
   /** Returns 0 up to the mean, 1 within the tolerance, and more beyond it. */
-  private int classifyCount(int replicaCount) {
+  private double classifyCount(double replicaCount) {
     return replicaCount <= meanCount ? 0 : 1 + Math.max(0, replicaCount - maxCount);
   }
 
@@ -247,7 +269,7 @@ final class RebalancePlanner {
     partitionsBySet.computeIfAbsent(getReplicaSet(partition), _ -> new TreeSet<>()).add(partition);
   }
 
-  private void changeCount(int nodeId, int change) {
+  private void changeCount(int nodeId, double change) {
     activeReplicaCounts.computeIfPresent(nodeId, (_, count) -> count + change);
   }
 
@@ -259,8 +281,8 @@ final class RebalancePlanner {
     return Objects.requireNonNull(partitionsBySet.get(replicaSet));
   }
 
-  private int getCount(int nodeId) {
-    return activeReplicaCounts.getOrDefault(nodeId, 0);
+  private double getCount(int nodeId) {
+    return activeReplicaCounts.getOrDefault(nodeId, 0.0);
   }
 
   private Member getMember(int nodeId) {

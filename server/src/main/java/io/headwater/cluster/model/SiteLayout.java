@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param placement the voters of each group when its last move ended
  * @param plan for each partition, the intended voters, with the preferred leader first
  * @param fullPlan while some node is absent, the plan for its return; otherwise null
+ * @param partitionSizes relative to the mean, once they have caused moves; otherwise null
  * @param moves the moves in progress, at most one per partition
  * @param movedGroupIds the groups that have had other voters than their first ones
  */
@@ -30,6 +31,7 @@ public record SiteLayout(
     Placement placement,
     List<List<Integer>> plan,
     @Nullable List<List<Integer>> fullPlan,
+    @Nullable List<Double> partitionSizes,
     List<Move> moves,
     List<Integer> movedGroupIds) {
   public static final int METADATA_GROUP_ID = Slots.SLOT_COUNT;
@@ -38,7 +40,7 @@ public record SiteLayout(
 
   static SiteLayout createInitial(List<Member> members, Placement placement) {
     return new SiteLayout(
-        members, List.of(), placement, placement.replicas(), null, List.of(), List.of());
+        members, List.of(), placement, placement.replicas(), null, null, List.of(), List.of());
   }
 
   /** Returns whether the site still has exactly the nodes with which it was created. */
@@ -153,9 +155,9 @@ public record SiteLayout(
         }
       }
       if (Stream.concat(members.stream(), value.stream()).noneMatch(Member::isAbsent)) {
-        newPlan = RebalancePlanner.computePlan(expected, value);
+        newPlan = RebalancePlanner.computePlan(expected, value, partitionSizes);
       } else {
-        var planner = new OutagePlanner(expected, value);
+        var planner = new OutagePlanner(expected, value, partitionSizes);
         newFullPlan = fullPlan == null ? plan : fullPlan;
         // Earlier releases stored no full plan for their dead nodes.
         if (!listPermanentNodes(value).equals(listPermanentNodes(members))
@@ -167,7 +169,22 @@ public record SiteLayout(
       }
     }
     return new SiteLayout(
-            value, formerMembers, placement, newPlan, newFullPlan, moves, movedGroupIds)
+            value,
+            formerMembers,
+            placement,
+            newPlan,
+            newFullPlan,
+            partitionSizes,
+            moves,
+            movedGroupIds)
+        .adoptPreferredLeaders();
+  }
+
+  /** Replaces the plan of a site whose nodes are all active, and have their planned replicas. */
+  public SiteLayout withPartitionSizes(List<Double> value) {
+    List<List<Integer>> newPlan = RebalancePlanner.computePlan(plan, members, value);
+    return new SiteLayout(
+            members, formerMembers, placement, newPlan, null, value, moves, movedGroupIds)
         .adoptPreferredLeaders();
   }
 
@@ -183,12 +200,14 @@ public record SiteLayout(
         placement,
         plan,
         fullPlan,
+        partitionSizes,
         moves,
         movedGroupIds);
   }
 
   public SiteLayout withMoves(List<Move> value) {
-    return new SiteLayout(members, formerMembers, placement, plan, fullPlan, value, movedGroupIds);
+    return new SiteLayout(
+        members, formerMembers, placement, plan, fullPlan, partitionSizes, value, movedGroupIds);
   }
 
   /** Ends {@code move}, if it is in progress, with {@code voters} as the committed voters. */
@@ -205,6 +224,7 @@ public record SiteLayout(
         new Placement(List.copyOf(replicas), placement.metadataVoters()),
         plan,
         fullPlan,
+        partitionSizes,
         moves.stream().filter(other -> !other.equals(move)).toList(),
         // A move can be undone before the log has any entry with a membership.
         move.isReverting(voters) ? movedGroupIds : markMoved(partition));
@@ -220,6 +240,7 @@ public record SiteLayout(
             new Placement(placement.replicas(), voters),
             plan,
             fullPlan,
+            partitionSizes,
             moves,
             markMoved(SiteLayout.METADATA_GROUP_ID));
   }
@@ -254,6 +275,7 @@ public record SiteLayout(
         new Placement(replicas, placement.metadataVoters()),
         plan,
         fullPlan,
+        partitionSizes,
         moves,
         movedGroupIds);
   }

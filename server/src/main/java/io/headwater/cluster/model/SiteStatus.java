@@ -6,7 +6,10 @@ import io.headwater.link.TrafficTotals;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -222,8 +225,27 @@ public record SiteStatus(
    * A partition, as its leader sees it.
    *
    * @param failureTolerance its current voters, minus a majority
+   * @param requestCount what the node has run as the leader since its start
+   * @param recordBytes the uncompressed size of the records
    */
-  public record LedPartition(int partition, long term, int failureTolerance) {}
+  public record LedPartition(
+      int partition,
+      long term,
+      int failureTolerance,
+      long requestCount,
+      long keyCount,
+      long recordBytes) {}
+
+  /** Returns the report of the highest term for each partition that has one. */
+  public static List<LedPartition> listLedPartitions(List<Node> nodes) {
+    SortedMap<Integer, LedPartition> partitions = new TreeMap<>();
+    nodes.stream()
+        .flatMap(
+            node -> node.report() == null ? Stream.empty() : node.report().ledPartitions().stream())
+        .sorted(Comparator.comparingLong(LedPartition::term))
+        .forEach(led -> partitions.put(led.partition(), led));
+    return List.copyOf(partitions.values());
+  }
 
   /**
    * One node's connection to another site. The counters start with the node's process.

@@ -166,7 +166,13 @@ public final class Procedures {
               RaftGroup.Status status = replica.getRaftGroup().getStatus();
               if (status.leaderNodeId() == context.getLocalNodeId()) {
                 partitions.add(
-                    new LedPartition(partition, status.term(), status.countSpareVoters()));
+                    new LedPartition(
+                        partition,
+                        status.term(),
+                        status.countSpareVoters(),
+                        node.getLeaderRequestCount(partition),
+                        node.getKeyValueService().getKeyCount(partition),
+                        node.getRecordBytes(partition)));
               }
             });
     return partitions;

@@ -18,6 +18,7 @@ import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.sites.SiteReport;
+import io.headwater.cluster.status.HotKeyCollector;
 import io.headwater.cluster.status.RemoteKeyCounts;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -105,6 +106,7 @@ public final class SiteOperations {
   private final DataOperations dataOperations;
   private final CopyOperations copyOperations;
   private final RemoteKeyCounts keyCounts;
+  private final HotKeyCollector hotKeys;
   private final KeyLookup keyLookup;
   private final SwitchoverCoordinator switchover;
 
@@ -112,6 +114,7 @@ public final class SiteOperations {
       SiteContext sites,
       SiteQueries queries,
       RemoteKeyCounts keyCounts,
+      HotKeyCollector hotKeys,
       KeyLookup keyLookup,
       MembershipOperations membership,
       DataOperations dataOperations,
@@ -129,6 +132,7 @@ public final class SiteOperations {
     collector = sites.collector();
     calls = sites.calls();
     this.keyCounts = keyCounts;
+    this.hotKeys = hotKeys;
     this.keyLookup = keyLookup;
   }
 
@@ -142,6 +146,10 @@ public final class SiteOperations {
 
   public LostWriteOperations getLostWrites() {
     return new LostWriteOperations(context, group, calls);
+  }
+
+  public HotKeyCollector getHotKeys() {
+    return hotKeys;
   }
 
   public KeyLookup getKeyLookup() {

@@ -14,7 +14,6 @@ import io.headwater.replication.state.UnresolvedWrite;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -159,10 +158,7 @@ public final class StatusAggregator {
   /** A partition whose leader has changed between two answers is assumed to tolerate nothing. */
   private SiteStatus.FailureTolerance combineFailureTolerances(List<Integer> unavailable) {
     List<Integer> tolerances = new ArrayList<>(Collections.nCopies(partitionCount, 0));
-    nodes.stream()
-        .flatMap(
-            node -> node.report() == null ? Stream.empty() : node.report().ledPartitions().stream())
-        .sorted(Comparator.comparingLong(SiteStatus.LedPartition::term))
+    SiteStatus.listLedPartitions(nodes)
         .forEach(led -> tolerances.set(led.partition(), led.failureTolerance()));
     unavailable.forEach(partition -> tolerances.set(partition, -1));
     return new SiteStatus.FailureTolerance(

@@ -81,6 +81,11 @@ public final class StatusCollector {
             });
   }
 
+  /** Returns the status of the last refresh, or null before the first. */
+  public @Nullable SiteStatus getLastStatus() {
+    return lastStatus;
+  }
+
   /** Stores the current promotion report, which the partitions forget when they become sinks. */
   public SiteMetadata computeDocument(SiteMetadata current) {
     SiteStatus status = lastStatus;

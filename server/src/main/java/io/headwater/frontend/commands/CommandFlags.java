@@ -23,7 +23,7 @@ final class CommandFlags {
           SUBSCRIPTIONS,
           HANDSHAKE,
 """
-client|* cluster|info cluster|myid cluster|nodes cluster|shards cluster|slots
+client|* cluster|info cluster|myid cluster|nodes cluster|shards cluster|slots cluster|slot-stats
 command command|* config|* discard echo exec info multi publish pubsub|* readonly
 readwrite role select slowlog|* spublish time unwatch watch
 """);

@@ -107,6 +107,7 @@ public final class ClientMetrics {
 
   private final LongAdder[] counters =
       Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
+  private final SlotTraffic slotTraffic = new SlotTraffic();
   private final Latencies readLatencies = new Latencies();
   private final Latencies writeLatencies = new Latencies();
 
@@ -126,6 +127,10 @@ public final class ClientMetrics {
   /** Returns the bytes charged against {@link ClientLimits#totalMemoryBytes}. */
   public long getMemoryBytes() {
     return memoryBytes.get();
+  }
+
+  public SlotTraffic getSlotTraffic() {
+    return slotTraffic;
   }
 
   public Latencies getReadLatencies() {

@@ -2,6 +2,7 @@ package io.headwater.frontend.dispatch;
 
 import io.headwater.frontend.connection.ClientMetrics.Counter;
 import io.headwater.frontend.connection.ConnectionLoop;
+import io.headwater.frontend.connection.SlotTraffic;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Topology;
 import io.headwater.runtime.Scheduler;
@@ -27,6 +28,7 @@ public final class Dispatcher implements ConnectionLoop {
   private final StallDetector stallDetector;
   private final Recorder readLatencies;
   private final Recorder writeLatencies;
+  final SlotTraffic.Recorder slotTraffic;
   private final Runnable turnTask = this::runTurn;
 
   private final AtomicReference<@Nullable RequestBatch> completedBatches = new AtomicReference<>();
@@ -46,6 +48,7 @@ public final class Dispatcher implements ConnectionLoop {
     this.scheduler = scheduler;
     this.node = node;
     stallDetector = new StallDetector(node.limits().holdTimeout());
+    slotTraffic = node.metrics().getSlotTraffic().createRecorder();
     readLatencies = node.metrics().getReadLatencies().createRecorder();
     writeLatencies = node.metrics().getWriteLatencies().createRecorder();
   }

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class RequestBatch implements Operation, TaskBatch {
   /** About 6% of distinct keys then share their bit. */
   private static final int FILTER_BITS_PER_KEY = 16;
 
+  /** One execution in this many is timed, because two clock readings cost 1% of a cached read. */
+  private static final int TIMING_INTERVAL = 8;
+
   final SlotQueue queue;
   final int partition;
   final List<RoutedTask> tasks;
@@ -35,6 +39,9 @@ public final class RequestBatch implements Operation, TaskBatch {
 
   /** The number of tasks that the last run executed. */
   int executedCount;
+
+  /** An unbiased estimate of the time that the runs took. */
+  long executionNanos;
 
   @Nullable Failure failure;
 
@@ -150,7 +157,10 @@ public final class RequestBatch implements Operation, TaskBatch {
     executedCount = 0;
     RequestBatch previous = predecessor;
     if ((previous == null || previous.intact) && !isCancelled()) {
+      boolean timed = ThreadLocalRandom.current().nextInt(TIMING_INTERVAL) == 0;
+      long startNanos = timed ? System.nanoTime() : 0;
       executedCount = executeTasks(keyspace);
+      executionNanos += timed ? TIMING_INTERVAL * (System.nanoTime() - startNanos) : 0;
     }
     if (ordered) {
       intact = executedCount == tasks.size();
@@ -168,6 +178,11 @@ public final class RequestBatch implements Operation, TaskBatch {
   @Override
   public int getTaskCount() {
     return tasks.size();
+  }
+
+  @Override
+  public List<Key> getTaskKeys(int index) {
+    return getTask(index).getKeys();
   }
 
   @Override

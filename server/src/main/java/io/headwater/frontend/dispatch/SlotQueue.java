@@ -312,9 +312,11 @@ final class SlotQueue {
   }
 
   private void finishSuccessfulBatch(RequestBatch batch) {
+    dispatcher.slotTraffic.recordExecution(slot, batch.executionNanos);
     for (int index = 0; index < batch.tasks.size(); index++) {
       RoutedTask routed = batch.tasks.get(index);
       if (index < batch.executedCount) {
+        dispatcher.slotTraffic.recordRequest(slot, routed.request);
         dispatcher.recordExecution(router.listener, routed);
         routed.completionHandler.run();
       } else {

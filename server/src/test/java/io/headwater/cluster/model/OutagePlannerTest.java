@@ -122,6 +122,7 @@ class OutagePlannerTest {
             new Placement(replicas, List.of()),
             layout.plan(),
             layout.fullPlan(),
+            null,
             List.of(),
             List.of());
     return Json.decodeValue(Json.encodeValue(moved), SiteLayout.class);

@@ -35,7 +35,7 @@ class RebalancePlannerTest {
     members.replaceAll(
         member -> member.nodeId() < newCount ? member : member.withState(Member.State.LEAVING));
 
-    List<List<Integer>> after = RebalancePlanner.computePlan(before, members);
+    List<List<Integer>> after = RebalancePlanner.computePlan(before, members, null);
 
     double mean = (double) partitionCount * replicationFactor / newCount;
     // Every replica of a leaving node moves, and so does each one that a node gains.
@@ -79,7 +79,7 @@ class RebalancePlannerTest {
     if (zoneCount >= 3) {
       assertNoZoneHasMajority(after, members);
     }
-    assertThat(RebalancePlanner.computePlan(after, members)).isEqualTo(after);
+    assertThat(RebalancePlanner.computePlan(after, members, null)).isEqualTo(after);
   }
 
   @Test
@@ -88,7 +88,7 @@ class RebalancePlannerTest {
     List<List<Integer>> before = createPlacement(members.subList(0, 9), 54, 3);
     members.set(0, members.getFirst().withState(Member.State.LEAVING));
 
-    List<List<Integer>> after = RebalancePlanner.computePlan(before, members);
+    List<List<Integer>> after = RebalancePlanner.computePlan(before, members, null);
 
     assertThat(countMoves(before, after))
         .isEqualTo(countReplicas(before, 0))
@@ -102,7 +102,7 @@ class RebalancePlannerTest {
     members.replaceAll(
         member -> member.zone().equals("z0") ? member.withState(Member.State.DEAD) : member);
 
-    assertNoZoneHasMajority(RebalancePlanner.computePlan(before, members), members);
+    assertNoZoneHasMajority(RebalancePlanner.computePlan(before, members, null), members);
   }
 
   @Test
@@ -111,7 +111,7 @@ class RebalancePlannerTest {
     List<List<Integer>> before = createPlacement(members, 24, 3);
     IntStream.range(6, 9).forEach(nodeId -> members.add(createMember(nodeId, "z2")));
 
-    assertNoZoneHasMajority(RebalancePlanner.computePlan(before, members), members);
+    assertNoZoneHasMajority(RebalancePlanner.computePlan(before, members, null), members);
   }
 
   private static void assertNoZoneHasMajority(List<List<Integer>> plan, List<Member> members) {
