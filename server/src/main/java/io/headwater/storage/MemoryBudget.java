@@ -11,10 +11,8 @@ public record MemoryBudget(long totalBytes) {
   /** What an open database needs without any cached data (journal/storage-unit.md). */
   private static final long DATABASE_BYTES = 700 << 10;
 
-  /**
-   * The allocator keeps the peak of the memtables beyond this budget (journal/cpu-assignment.md).
-   */
-  private static final long MAX_MEMTABLE_BYTES = 256L << 20;
+  /** Beyond this size, the log's rotation of flushes leaves the memory unused. */
+  private static final long MAX_MEMTABLE_BYTES = 1L << 30;
 
   public MemoryBudget {
     if (totalBytes < MIN_BYTES) {
@@ -31,7 +29,7 @@ public record MemoryBudget(long totalBytes) {
 
   /** Returns the size of RocksDB's cache, which indexes and filters are charged to. */
   public long getBlockCacheBytes() {
-    return totalBytes / 5 + getMemtableBytes() / 2;
+    return totalBytes / 5;
   }
 
   /** At least a fifth remains for compaction buffers, table readers and fragmentation. */
@@ -41,6 +39,6 @@ public record MemoryBudget(long totalBytes) {
 
   /** Returns the limit of all memtables together. The {@link RocksRedoLog}s hold as much again. */
   public long getMemtableBytes() {
-    return Math.min(totalBytes / 10, MAX_MEMTABLE_BYTES);
+    return Math.min(totalBytes / 8, MAX_MEMTABLE_BYTES);
   }
 }

@@ -9,7 +9,11 @@ import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
+import io.headwater.storage.recent.EntryContext;
 import io.headwater.storage.rocks.ScaleModelStore;
+import io.headwater.storage.rocks.ScaleModelStore.FamilyWork;
+import io.headwater.storage.rocks.TestStores;
+import io.headwater.wal.FlushRotation;
 import io.headwater.workload.GameWorkload;
 import io.headwater.workload.GameWorkload.Write;
 import io.headwater.workload.GameWorkload.WriteType;
@@ -21,35 +25,44 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures the store as a 1/512 model of a node with 250 million keys, 375,000 sessions and 37,500
- * applied writes/s. Keys, sessions, memory, the flush interval and the sizes of levels and files
- * are divided alike, so the LSM tree has its real depth. Writes are applied as a follower applies
- * them. Linux only. The argument is an empty directory; options are system properties (see the
- * fields and {@link ScaleModelStore}). Results are in journal/write-back.md.
+ * Measures the store as a model of a node with 375,000 sessions and 37,500 applied writes/s; by
+ * default a 1/512 model with 250 million keys. Keys, sessions, memory and the sizes of levels and
+ * files are divided alike, so the LSM tree has its real depth. Linux only. The argument is an empty
+ * directory, or a copy of one that a run with {@code rounds=0} has loaded; options are system
+ * properties (see the fields and {@link ScaleModelStore}). Results are in journal/store-cost.md.
  */
 final class ScaleModelBenchmark {
   private static final int SCALE = ScaleModelStore.SCALE;
-  private static final int PLAYER_COUNT = 62_500_000 / SCALE;
+  private static final int PLAYER_COUNT = Integer.getInteger("keys", 250_000_000) / 4 / SCALE;
   private static final int WRITES_PER_SECOND = 37_500 / SCALE;
+  private static final long WRITES_PER_TURN =
+      FlushRotation.CHANGES_PER_ROTATION / SCALE / ScaleModelStore.PARTITION_COUNT;
 
   /** A loaded profile or inventory has the patch of up to this many earlier writes. */
   private static final int MAX_INITIAL_AGE = 60;
 
+  private static final int LOADED_CHANGES_PER_PLAYER = 6;
   private static final int READ_COUNT = 30_000;
 
   private final int roundCount = Integer.getInteger("rounds", 4);
   private final int writesPerRound = Integer.getInteger("writes", 2_000_000);
   private final int batchSize = Integer.getInteger("batch", 2);
-  private final int writesPerFlush =
-      WRITES_PER_SECOND * Integer.getInteger("flushSeconds", ScaleModelStore.FLUSH_SECONDS);
+
+  /** From this round on, no sink confirms the queue's rows. */
+  private final int firstCutRound = Integer.getInteger("cutRound", Integer.MAX_VALUE);
+
   private final GameWorkload workload =
       new GameWorkload(
           new WorkloadConfig(
@@ -61,15 +74,19 @@ final class ScaleModelBenchmark {
               WorkloadConfig.DEFAULT_WRITES_PER_SESSION));
   private final int[] profileVersions = new int[PLAYER_COUNT];
   private final ScaleModelStore model;
-  private final PartitionStore store;
+  private final List<PartitionStore> stores;
+  private final Version[] positions;
   private long sequence;
+  private Version confirmedPosition = Version.ZERO;
 
   /** A write with either its delta or its whole record; a delete has neither. */
   private record Change(Key key, byte[] delta, byte[] record) {}
 
   private ScaleModelBenchmark(ScaleModelStore model) {
     this.model = model;
-    store = model.getPartition();
+    stores = model.listPartitions();
+    positions = new Version[stores.size()];
+    Arrays.fill(positions, Version.ZERO);
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -77,14 +94,22 @@ final class ScaleModelBenchmark {
       var benchmark = new ScaleModelBenchmark(model);
       benchmark.loadRecords();
       for (int round = 0; round < benchmark.roundCount; round++) {
-        benchmark.measureWrites();
+        benchmark.measureWrites(/* cut= */ round >= benchmark.firstCutRound);
       }
       benchmark.measureUncachedReads();
       benchmark.measureScans();
+      for (Family family : Family.values()) {
+        System.err.println(model.formatStatistics(family));
+      }
     }
   }
 
   private void loadRecords() throws Exception {
+    if (stores.getFirst().getKeyCount() > 0) {
+      sequence = (long) LOADED_CHANGES_PER_PLAYER * PLAYER_COUNT;
+      Arrays.fill(positions, new Version(1, sequence));
+      return;
+    }
     for (int player = 0; player < PLAYER_COUNT; player++) {
       List<Change> changes = new ArrayList<>();
       for (WriteType type : List.of(WriteType.SET_PROFILE, WriteType.HSET_INVENTORY)) {
@@ -95,72 +120,83 @@ final class ScaleModelBenchmark {
       }
       changes.add(createChange(new Write(WriteType.SET_MATCH, 2L * player, 0)));
       changes.add(createChange(new Write(WriteType.SET_MATCH, 2L * player + 1, 0)));
-      applyBatch(changes);
-      trimQueueAndTombstones(sequence);
+      applyChanges(changes);
       if (player % 500 == 0) {
-        model.flushAndCompact();
+        trimQueuesAndTombstones(sequence);
+        model.waitForCompactions();
       }
     }
-    model.flushAndCompact();
-    System.out.printf("load: written bytes %s, %s%n", model.getWrittenBytes(), describeSpace());
+    for (PartitionStore store : stores) {
+      TestStores.waitForFlush(store);
+    }
+    model.waitForCompactions();
+    System.out.printf("load, per key: %s%n", describeWork(Map.of(), 4L * PLAYER_COUNT));
   }
 
-  private void measureWrites() throws Exception {
-    Map<Family, Long> startBytes = model.getWrittenBytes();
+  private void measureWrites(boolean cut) throws Exception {
+    Map<Family, FamilyWork> startWork = new EnumMap<>(Family.class);
+    for (Family family : Family.values()) {
+      startWork.put(family, model.measureWork(family));
+    }
     long backgroundNanos = -readBackgroundCpuNanos();
     long foregroundNanos = 0;
     int writeCount = 0;
-    for (; writeCount < writesPerRound; writeCount += writesPerFlush) {
-      List<Change> changes =
-          Stream.generate(workload::nextWrite)
-              .limit(writesPerFlush)
-              .map(this::createChange)
-              .toList();
-      foregroundNanos -= readThreadCpuNanos();
-      for (int start = 0; start < changes.size(); start += batchSize) {
-        applyBatch(changes.subList(start, Math.min(changes.size(), start + batchSize)));
+    for (int turn = 0; writeCount < writesPerRound; turn++) {
+      for (long turnEnd = writeCount + WRITES_PER_TURN; writeCount < turnEnd; ) {
+        List<Change> changes =
+            Stream.generate(workload::nextWrite)
+                .limit(WRITES_PER_SECOND / 3)
+                .map(this::createChange)
+                .toList();
+        // Sinks confirm a write after about a third of a second.
+        long confirmedSequence = sequence;
+        foregroundNanos -= readThreadCpuNanos();
+        applyChanges(changes);
+        if (!cut) {
+          trimQueuesAndTombstones(confirmedSequence);
+        }
+        foregroundNanos += readThreadCpuNanos();
+        writeCount += changes.size();
       }
-      // Sinks confirm a write after about a third of a second.
-      trimQueueAndTombstones(sequence - WRITES_PER_SECOND / 3);
-      foregroundNanos += readThreadCpuNanos();
-      model.flushAndCompact();
+      TestStores.waitForFlush(stores.get(turn % stores.size()));
+      model.waitForCompactions();
     }
     backgroundNanos += readBackgroundCpuNanos();
-    Map<Family, Long> bytesPerWrite = model.getWrittenBytes();
-    for (Family family : Family.values()) {
-      bytesPerWrite.put(family, (bytesPerWrite.get(family) - startBytes.get(family)) / writeCount);
-    }
     System.out.printf(
-        "per write: CPU %.1f + %.1f us (foreground + background), bytes %s, %s%n",
+        "per write: CPU %.1f + %.1f us (foreground + background), %s%n",
         foregroundNanos / 1e3 / writeCount,
         backgroundNanos / 1e3 / writeCount,
-        bytesPerWrite,
-        describeSpace());
+        describeWork(startWork, writeCount));
   }
 
   private void measureUncachedReads() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     Histogram latencies = new Histogram(3);
     long systemCallCount = -countReadCalls();
+    long cpuNanos = 0;
     for (int read = 0; read < READ_COUNT; read++) {
       int player = random.nextInt(PLAYER_COUNT);
       Write lastWrite = new Write(WriteType.SET_PROFILE, player, profileVersions[player]);
       Key key = new Key(workload.buildKey(lastWrite));
+      cpuNanos -= readThreadCpuNanos();
       long startNanos = System.nanoTime();
-      byte[] record = store.getRecord(key);
+      byte[] record = stores.get(getPartition(key)).getRecord(key);
       latencies.recordValue(System.nanoTime() - startNanos);
+      cpuNanos += readThreadCpuNanos();
       if (!Arrays.equals(record, buildRecord(lastWrite))) {
         throw new AssertionError("wrong record for key=" + key);
       }
     }
     System.out.printf(
-        "uniform reads: p50 %.1f us, p99 %.1f us, %.2f read calls each%n",
+        "uniform reads: CPU %.1f us, p50 %.1f us, p99 %.1f us, %.2f read calls each%n",
+        cpuNanos / 1e3 / READ_COUNT,
         latencies.getValueAtPercentile(50) / 1e3,
         latencies.getValueAtPercentile(99) / 1e3,
         (double) (systemCallCount + countReadCalls()) / READ_COUNT);
   }
 
   private void measureScans() {
+    PartitionStore store = stores.getFirst();
     long startNanos = readThreadCpuNanos();
     store.scanMetadata(LeafRange.ALL, (_, _) -> true);
     long metadataEndNanos = readThreadCpuNanos();
@@ -190,8 +226,31 @@ final class ScaleModelBenchmark {
     return new Change(key, Deltas.encodeDelta(previous, record), null);
   }
 
-  private void applyBatch(List<Change> changes) {
+  private int getPartition(Key key) {
+    return Math.floorMod(key.getHash(), stores.size());
+  }
+
+  private void applyChanges(List<Change> changes) {
+    changes.stream()
+        .collect(Collectors.groupingBy(change -> getPartition(change.key)))
+        .forEach(
+            (partition, partitionChanges) ->
+                partitionChanges.stream()
+                    .gather(Gatherers.windowFixed(batchSize))
+                    .forEach(batch -> applyBatch(partition, batch)));
+  }
+
+  private void applyBatch(int partition, List<Change> changes) {
+    PartitionStore store = stores.get(partition);
     StoreBatch batch = store.beginBatch();
+    Version endPosition = new Version(1, sequence + changes.size());
+    batch.beginEntry(
+        new EntryContext(
+            positions[partition],
+            endPosition,
+            confirmedPosition,
+            sequence * 1000 / WRITES_PER_SECOND));
+    positions[partition] = endPosition;
     Map<Key, KeyState> changedStates = new HashMap<>();
     Map<Key, BasePatch> changedPatches = new HashMap<>();
     ByteWriter queueRow = new ByteWriter(192 * changes.size());
@@ -228,7 +287,12 @@ final class ScaleModelBenchmark {
     commitBatch(batch);
   }
 
-  private void trimQueueAndTombstones(long confirmedSequence) {
+  private void trimQueuesAndTombstones(long confirmedSequence) {
+    confirmedPosition = new Version(1, confirmedSequence);
+    stores.forEach(store -> trimQueueAndTombstones(store, confirmedSequence));
+  }
+
+  private void trimQueueAndTombstones(PartitionStore store, long confirmedSequence) {
     StoreBatch batch = store.beginBatch();
     batch.deleteRowsBefore(Table.QUEUE, encodePosition(confirmedSequence));
     store.scanTombstones(
@@ -254,11 +318,25 @@ final class ScaleModelBenchmark {
         : Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
   }
 
-  private String describeSpace() throws Exception {
-    return "stored MB %s of %d raw"
-        .formatted(
-            model.getStoredMegabytes(),
-            store.summarizeLeaves(LeafRange.ALL).recordBytes() / 1_000_000);
+  private String describeWork(Map<Family, FamilyWork> startWork, long operationCount)
+      throws Exception {
+    var description = new StringJoiner("; ");
+    for (Family family : Family.values()) {
+      FamilyWork start = startWork.getOrDefault(family, new FamilyWork(0, 0));
+      FamilyWork end = model.measureWork(family);
+      description.add(
+          "%s %.0f B, %.1f us, %d MB"
+              .formatted(
+                  family,
+                  (end.writtenBytes() - start.writtenBytes()) / operationCount,
+                  (end.cpuSeconds() - start.cpuSeconds()) * 1e6 / operationCount,
+                  model.getPropertySum(family, "rocksdb.live-sst-files-size") / 1_000_000));
+    }
+    long rawBytes =
+        stores.stream()
+            .mapToLong(store -> store.summarizeLeaves(LeafRange.ALL).recordBytes())
+            .sum();
+    return description.add("%d MB raw".formatted(rawBytes / 1_000_000)).toString();
   }
 
   private static byte[] encodePosition(long sequence) {

@@ -8,9 +8,9 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The row with the empty key, which every checkpoint with changes overwrites. Without it, the index
- * starts at the first entry of the write buffer. Its value is an epoch, to which the versions are
- * relative, and then the components.
+ * The last row, which every checkpoint with changes overwrites. Without it, the index starts at the
+ * first entry of the write buffer. Its value is an epoch, to which the versions are relative, and
+ * then the components.
  *
  * @param neededPosition see {@link EntryContext}
  * @param links to the last chunk of each slot group
@@ -18,7 +18,11 @@ import java.util.List;
  */
 record HeadRow(
     long nextChunkNumber, Version neededPosition, List<Link> links, List<Segment> segments) {
-  static final byte[] ROW_KEY = {};
+  /**
+   * Follows the chunks. Before them, it would make each new table file overlap all older chunks,
+   * which a compaction would then rewrite.
+   */
+  static final byte[] ROW_KEY = {(byte) 0xFF};
 
   /** Returns the row of an index that starts at {@code position}. */
   static HeadRow createEmpty(Version position) {

@@ -63,6 +63,9 @@ final class CompactionPicker {
   /** A request means that disk space is low, so its jobs must not take all threads. */
   private static final double REQUESTED_PRIORITY = CompactionScheduler.ROUTINE_PRIORITY;
 
+  /** From this fraction of its limit, level 0 is fully merged as soon as its space requires it. */
+  private static final int EAGER_MERGE_SIZE_DIVISOR = 32;
+
   private static final long MIN_DELETIONS_PER_FILE = 100;
 
   /** Bounds the rows that are rewritten per deletion. */
@@ -143,7 +146,9 @@ final class CompactionPicker {
             ? Math.clamp(
                 (long) (groupBytes * policy.meanSpaceRatio() / 2), byteLimit / 4, byteLimit)
             : byteLimit;
-    boolean needsMove = (reclaimsSpace && hasGroups) || (!isSmall && level0Bytes >= moveBytes);
+    boolean needsMove =
+        (reclaimsSpace && hasGroups)
+            || (!isSmall && level0Bytes >= policy.varyMoveBytes(moveBytes));
     if (needsMove && topLevel > 1) {
       int fileCount = countFilesUpToLimit(level0Files.reversed());
       List<TableFile> oldestFiles =
@@ -153,10 +158,13 @@ final class CompactionPicker {
     }
     boolean hasRunLimit = runSizes.length >= policy.level0RunLimit();
     int maxRunCount = countFilesUpToLimit(level0Files);
+    // If a large merge waited for the run limit, all partitions would start it in the first minute
+    // of traffic after a bulk load.
+    boolean checksSpace = hasRunLimit || level0Bytes >= byteLimit / EAGER_MERGE_SIZE_DIVISOR;
     int runCount = 0;
     if ((reclaimsSpace && !needsMove)
         || (isSmall && level0Bytes >= byteLimit)
-        || (hasRunLimit && (isSmall || !hasGroups) && exceedsSpaceRatio(runSizes, Scope.LEVEL_0))) {
+        || (checksSpace && (isSmall || !hasGroups) && exceedsSpaceRatio(runSizes, Scope.LEVEL_0))) {
       runCount = runSizes.length;
     } else if (hasRunLimit && maxRunCount > 1) {
       runCount = findCheapestMerge(runSizes, maxRunCount);

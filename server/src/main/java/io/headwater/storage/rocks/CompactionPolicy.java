@@ -33,4 +33,11 @@ record CompactionPolicy(
     double deviation = new SplittableRandom(seed + slotGroup).nextDouble(-1, 1);
     return meanSpaceRatio * (1 + SPACE_RATIO_VARIATION * deviation);
   }
+
+  /**
+   * Returns a size up to {@code maxBytes}, so that moves of level 0 are not due together either.
+   */
+  long varyMoveBytes(long maxBytes) {
+    return (long) (maxBytes * (1 - new SplittableRandom(~seed).nextDouble(SPACE_RATIO_VARIATION)));
+  }
 }

@@ -3,6 +3,7 @@ package io.headwater.storage.rocks;
 import static io.headwater.binary.ByteWriter.getSizedLength;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import java.util.List;
 
@@ -26,7 +27,8 @@ final class RocksBatchEncoder {
 
   /** RocksDB numbers column families in the order of their creation, that of {@link Family}. */
   @SuppressWarnings("EnumOrdinal")
-  static byte[] encodeBatch(List<Mutation> mutations) {
+  static byte[] encodeBatch(List<Mutation> plainMutations) {
+    List<Mutation> mutations = plainMutations.stream().map(RocksBatchEncoder::encodeValue).toList();
     int length = HEADER_BYTES;
     for (Mutation mutation : mutations) {
       length +=
@@ -56,5 +58,12 @@ final class RocksBatchEncoder {
       }
     }
     return writer.getBuffer();
+  }
+
+  private static Mutation encodeValue(Mutation mutation) {
+    return mutation instanceof Mutation.Put(Family family, byte[] key, byte[] value)
+            && family == Family.RECORDS
+        ? new Mutation.Put(family, key, ValueCompressor.encodeValue(family, value))
+        : mutation;
   }
 }

@@ -150,8 +150,13 @@ final class RocksDatabase implements Snapshot {
   @Override
   public byte @Nullable [] getValue(Family family, byte[] key) {
     ReadOptions options = shouldFillCache(family) ? readOptions : uncachedReadOptions;
-    return this.<byte @Nullable []>callDatabase(
-        () -> database.get(getHandle(family), options, key));
+    return this.<byte @Nullable []>callDatabase(() -> readValue(family, options, key));
+  }
+
+  private byte @Nullable [] readValue(Family family, ReadOptions options, byte[] key)
+      throws RocksDBException {
+    byte[] storedValue = database.get(getHandle(family), options, key);
+    return storedValue == null ? null : ValueCompressor.decodeValue(family, storedValue);
   }
 
   /**
@@ -382,8 +387,7 @@ final class RocksDatabase implements Snapshot {
      */
     @Override
     public byte @Nullable [] getValue(Family family, byte[] key) {
-      return this.<byte @Nullable []>callResource(
-          () -> database.get(getHandle(family), snapshotOptions, key));
+      return this.<byte @Nullable []>callResource(() -> readValue(family, snapshotOptions, key));
     }
 
     @Override
@@ -407,6 +411,7 @@ final class RocksDatabase implements Snapshot {
   private final class RocksCursor extends NativeResource implements Cursor {
     private static final byte[] NO_BYTES = {};
 
+    private final Family family;
     private final Slice upperBound;
     private final ReadOptions cursorOptions;
     private final RocksIterator iterator;
@@ -417,6 +422,7 @@ final class RocksDatabase implements Snapshot {
 
     RocksCursor(
         Family family, byte[] startKey, byte[] endKey, org.rocksdb.@Nullable Snapshot snapshot) {
+      this.family = family;
       upperBound = new Slice(endKey);
       cursorOptions =
           new ReadOptions()
@@ -463,7 +469,7 @@ final class RocksDatabase implements Snapshot {
         return false;
       }
       key = iterator.key();
-      value = iterator.value();
+      value = ValueCompressor.decodeValue(family, iterator.value());
       return true;
     }
   }

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps each partition in a RocksDB database of its own, in a subdirectory named after its group.
  * The databases share the block cache, the rate limit and the threads. They also share the memory
- * for unflushed writes: when half of it is used, the partition that holds the most is flushed.
+ * for unflushed writes: when most of it is used, the partition that holds the most is flushed.
  */
 public final class RocksEngineProvider implements EngineProvider {
   /**
@@ -245,10 +245,15 @@ public final class RocksEngineProvider implements EngineProvider {
     dirtyBytes.addAndGet(byteCount);
   }
 
+  /** A third of the memory remains for the writes during flushes; half with a single partition. */
   void limitDirtyBytes() {
     while (dirtyBytes.get() > budget.getMemtableBytes() / 2) {
-      Collections.max(engines.values(), Comparator.comparingLong(RocksEngine::getDirtyBytes))
-          .scheduleFlush();
+      RocksEngine largest =
+          Collections.max(engines.values(), Comparator.comparingLong(RocksEngine::getDirtyBytes));
+      if (3 * dirtyBytes.get() + largest.getDirtyBytes() <= 2 * budget.getMemtableBytes()) {
+        return;
+      }
+      largest.scheduleFlush();
     }
   }
 

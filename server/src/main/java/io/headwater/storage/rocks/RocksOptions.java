@@ -21,7 +21,6 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -36,8 +35,8 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * RocksDB's settings, and the native objects that a node's databases share. The measurements that
- * chose them are in journal/storage-layout.md, journal/write-back.md, journal/storage-unit.md and
- * journal/tiered-compaction.md.
+ * chose them are in journal/storage-layout.md, journal/write-back.md, journal/storage-unit.md,
+ * journal/tiered-compaction.md and journal/store-cost.md.
  */
 final class RocksOptions implements AutoCloseable {
   /** Lets a benchmark or a test depart from the settings. */
@@ -132,7 +131,17 @@ final class RocksOptions implements AutoCloseable {
   private static final double MAX_TRASH_RATIO = 0.6;
 
   private static final long MIN_ARENA_BLOCK_BYTES = 8 << 10;
-  private static final long MIN_BASE_LEVEL_BYTES = 4L << 20;
+  private static final long MIN_BASE_LEVEL_BYTES = 1L << 20;
+  private static final long MIN_STATE_FILE_BYTES = 2L << 20;
+  private static final int MIN_STATE_LEVEL0_RUN_LIMIT = 4;
+  private static final int MAX_STATE_LEVEL0_RUN_LIMIT = 8;
+
+  /** A block that shrinks by less than a quarter is not worth the CPU time of its compression. */
+  private static final String COMPRESSION_SETTINGS =
+      "max_compressed_bytes_per_kb=768;auto_skip=true";
+
+  /** About five bits per row of a memtable that has twice its share. */
+  private static final double MEMTABLE_FILTER_SHARE = 0.01;
 
   /** Between the two values of the allocator's {@code mmap_threshold} in {@code NodeJvmOptions}. */
   private static final long ARENA_BLOCK_BYTES = 512 << 10;
@@ -148,7 +157,7 @@ final class RocksOptions implements AutoCloseable {
    * The block cache per replica from which filters are not partitioned. That saves a lookup 0.3 µs
    * per run, but a filter of level 0 can have 5 MB, which a small cache would read again and again.
    */
-  private static final long MIN_WHOLE_FILTER_CACHE_BYTES = 16L << 20;
+  private static final long MIN_WHOLE_FILTER_CACHE_BYTES = 8L << 20;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final MemoryBudget budget;
@@ -230,17 +239,22 @@ final class RocksOptions implements AutoCloseable {
 
   private CompactionPolicy createPolicy(
       Family family, int level0RunLimit, int groupRunLimit, double meanSpaceRatio) {
-    // A lookup probes the runs in order. If level 0 of both families exceeded the table cache, it
-    // would reopen each file (journal/storage-unit.md).
-    int openRunLimit = maxOpenFiles < 0 ? level0RunLimit : (maxOpenFiles - RESERVED_OPEN_FILES) / 2;
     return adjuster.adjustPolicy(
         family,
         new CompactionPolicy(
-            Math.min(level0RunLimit, openRunLimit),
+            Math.min(level0RunLimit, computeOpenRunLimit()),
             groupRunLimit,
             LEVEL0_BYTE_LIMIT,
             meanSpaceRatio,
             ThreadLocalRandom.current().nextLong()));
+  }
+
+  /**
+   * A lookup probes the runs in order. If level 0 of both tiered families exceeded the table cache,
+   * it would reopen each file (journal/storage-unit.md).
+   */
+  private int computeOpenRunLimit() {
+    return maxOpenFiles < 0 ? Integer.MAX_VALUE : (maxOpenFiles - RESERVED_OPEN_FILES) / 2;
   }
 
   DatabaseOptions createDatabaseOptions(Mode mode) {
@@ -310,9 +324,9 @@ final class RocksOptions implements AutoCloseable {
                 family == Family.STATE
                     || budget.getBlockCacheBytes() / replicaCount < MIN_WHOLE_FILTER_CACHE_BYTES)
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
-            .setBlockSize(family == Family.METADATA ? 4 << 10 : 8 << 10);
+            .setBlockSize(family == Family.STATE ? 16 << 10 : 4 << 10);
     ColumnFamilyOptions options =
-        addResource(createDelayingOptions())
+        addResource(parseFamilyOptions(family))
             .setWriteBufferSize(memtableBytes)
             // Each memtable of each partition wastes part of a block.
             .setArenaBlockSize(
@@ -320,12 +334,23 @@ final class RocksOptions implements AutoCloseable {
                     memtableBytes / replicaCount / 8, MIN_ARENA_BLOCK_BYTES, ARENA_BLOCK_BYTES))
             // With more, RocksDB would delay writes before it stops them.
             .setMaxWriteBufferNumber(3)
-            // About the size of the flushes that one compaction of level 0 merges.
-            .setMaxBytesForLevelBase(
-                Math.clamp(8 * memtableBytes / replicaCount, MIN_BASE_LEVEL_BYTES, 256L << 20))
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
-    if (family != Family.STATE) {
+    if (family == Family.STATE) {
+      // Most rows are appended to a section. Each compaction of level 0 rewrites the whole base
+      // level, and each later one the files at the ends of the sections, so both are kept small.
+      long baseLevelBytes = Math.max(MIN_BASE_LEVEL_BYTES, memtableBytes / replicaCount);
       options
+          .setLevel0FileNumCompactionTrigger(
+              Math.clamp(
+                  computeOpenRunLimit() / 2,
+                  MIN_STATE_LEVEL0_RUN_LIMIT,
+                  MAX_STATE_LEVEL0_RUN_LIMIT))
+          .setMaxBytesForLevelBase(baseLevelBytes)
+          .setTargetFileSizeBase(Math.max(MIN_STATE_FILE_BYTES, baseLevelBytes / 3));
+    } else {
+      options
+          .setMemtableWholeKeyFiltering(true)
+          .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SHARE / replicaCount)
           // Only DatabaseCompactor moves these files. Dynamic levels would move them at an opening.
           .setCompactionStyle(CompactionStyle.NONE)
           .setDisableAutoCompactions(true)
@@ -334,11 +359,6 @@ final class RocksOptions implements AutoCloseable {
           .setSstPartitionerFactory(addResource(new SstPartitionerFixedPrefixFactory(1)))
           // A record row is read only if its metadata says that it exists.
           .setOptimizeFiltersForHits(family == Family.RECORDS);
-    }
-    if (family == Family.RECORDS) {
-      // For zstd. As a general option, this level would select a slower variant of LZ4.
-      options.setBottommostCompressionOptions(
-          addResource(new CompressionOptions()).setEnabled(true).setLevel(1));
     }
     adjuster.adjustFamily(family, options, table);
     // WriteThrottle replaces RocksDB's delays and stops; a limit of 0 bytes is no limit.
@@ -350,13 +370,21 @@ final class RocksOptions implements AutoCloseable {
         .setTableFormatConfig(table);
   }
 
-  /**
-   * After each snapshot, RocksDB would rewrite the oldest files of STATE only to clear their
-   * sequence numbers. Those hold queue rows that are soon deleted, and the next backup would copy
-   * them again. RocksJava has no setter for this option.
-   */
-  private static ColumnFamilyOptions createDelayingOptions() {
+  /** Returns the options for which RocksJava has no setter. */
+  private static ColumnFamilyOptions parseFamilyOptions(Family family) {
     var properties = new Properties();
+    // With auto_skip, RocksDB only samples blocks while they do not shrink enough, as those of
+    // ValueCompressor's frames and most patches.
+    properties.setProperty("compression_opts", "{%s}".formatted(COMPRESSION_SETTINGS));
+    if (family == Family.RECORDS) {
+      // For zstd. As a general option, this level would select a slower variant of LZ4.
+      properties.setProperty(
+          "bottommost_compression_opts",
+          "{enabled=true;level=1;%s}".formatted(COMPRESSION_SETTINGS));
+    }
+    // After each snapshot, RocksDB would rewrite the oldest files of STATE only to clear their
+    // sequence numbers. Those hold queue rows that are soon deleted, and the next backup would copy
+    // them again.
     properties.setProperty(
         "bottommost_file_compaction_delay", Long.toString(Duration.ofDays(1).toSeconds()));
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));

@@ -38,7 +38,7 @@ final class TableFileWriter implements AutoCloseable {
     firstKey = firstKey == null ? key : firstKey;
     lastGroup = key[0];
     try {
-      openWriter().put(key, value);
+      openWriter().put(key, ValueCompressor.encodeValue(family, value));
     } catch (RocksDBException exception) {
       throw RocksErrors.translateException(target.getDirectory(), exception);
     }

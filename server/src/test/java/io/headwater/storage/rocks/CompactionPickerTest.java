@@ -123,6 +123,24 @@ class CompactionPickerTest {
   }
 
   @Test
+  void aBulkLoadLeavesNoFullMergeForLaterFlushesToStart() {
+    var policy = new CompactionPolicy(12, 6, 20_000L * ROW_BYTES, 0.5, 1);
+    compactor = new FamilyCompactor(policy);
+    var random = new Random(1);
+    for (int flushCount = 1; flushCount < 60; flushCount++) {
+      model.flushRows(writeRows(random, 100, GROUP_COUNT, 100_000, 0));
+      runAllJobs();
+
+      List<TableFile> files = model.listFiles();
+      if (flushCount >= 10) {
+        assertThat((double) TableFile.sumBytes(files.subList(0, files.size() - 1)))
+            .as("the bytes of the newer runs after flushCount=%d", flushCount)
+            .isLessThanOrEqualTo(policy.getSpaceRatio(-1) * files.getLast().byteCount());
+      }
+    }
+  }
+
+  @Test
   void aMassDeletionFreesItsSpaceWithoutFurtherFlushes() {
     compactor = new FamilyCompactor(new CompactionPolicy(16, 6, 1000L * ROW_BYTES, 0.5, 1));
     for (int seed = 0; seed < 10; seed++) {
@@ -157,6 +175,23 @@ class CompactionPickerTest {
     assertThat(dueScopes)
         .doesNotHaveDuplicates()
         .allSatisfy(scopes -> assertThat(scopes).hasSizeBetween(16, 48));
+  }
+
+  @Test
+  void movesOfEqualPartitionsAndReplicasAreNotDueTogether() {
+    List<TableFile> files =
+        List.of(
+            new TableFile("new", 0, 0, GROUP_COUNT - 1, 800, 1, 0),
+            new TableFile("old", 31, 0, 0, 100_000, 1, 0));
+
+    long dueCount =
+        IntStream.range(0, 100)
+            .mapToObj(seed -> new CompactionPolicy(16, 6, 1000, 0.5, seed))
+            .filter(
+                policy -> !CompactionPicker.pickJobs(policy, files, _ -> false).jobs().isEmpty())
+            .count();
+
+    assertThat(dueCount).isBetween(25L, 75L);
   }
 
   private Map<Integer, Row> writeRows(

@@ -323,7 +323,8 @@ class Format2MigrationTest {
 
   /** Includes tombstones, inline records and expiry times. */
   private static KeyState createState(int index) {
-    byte[] payload = createRecord(index, 5 * index);
+    // The second half is zero, because RocksDB stores a block that does not shrink uncompressed.
+    byte[] payload = Arrays.copyOf(createRecord(index, 5 * index), 10 * index);
     long expiryMillis = index % 7 == 0 ? 1000L * (index % 4) : Records.NO_EXPIRY;
     return KeyState.createState(
         KEYS.get(index),

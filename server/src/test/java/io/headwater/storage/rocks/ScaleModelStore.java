@@ -4,11 +4,10 @@ import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
-import io.headwater.wal.FlushRotation;
 import java.nio.file.Path;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
@@ -16,26 +15,24 @@ import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 
 /**
- * The database of {@link ScaleModelBenchmark}: the product's options with scaled sizes. System
- * properties such as {@code RECORDS.groupRuns=4} override single options.
+ * The databases of {@link ScaleModelBenchmark}: some of a node's 32 partitions, with the product's
+ * options and their share of its memory. System properties such as {@code RECORDS.groupRuns=4}
+ * override single options.
  */
 public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseable {
-  public static final int SCALE = 512;
+  /** What the flushes and compactions of one family have cost so far. */
+  public record FamilyWork(double writtenBytes, double cpuSeconds) {}
 
-  /** The time between two flushes at 37,500 writes/s. */
-  public static final int FLUSH_SECONDS = (int) (FlushRotation.CHANGES_PER_ROTATION / 37_500);
+  public static final int PARTITION_COUNT = Integer.getInteger("partitions", 1);
 
-  private static final int REPLICA_COUNT = 32;
+  /** The ratio between a partition of the real node and one of the model. */
+  private static final int PARTITION_SCALE = Integer.getInteger("partitionScale", 16);
 
-  /** The ratio between one database of the real node and this one. */
-  private static final int DATABASE_SCALE = SCALE / REPLICA_COUNT;
+  /** The ratio between the real node and the model. */
+  public static final int SCALE = PARTITION_SCALE * 32 / PARTITION_COUNT;
 
-  private static final long STORAGE_MEMORY_BYTES = (38L << 30) / SCALE;
-
-  /** As on the real node, a flush comes before the write buffer is full. */
-  private static final long WRITE_BUFFER_BYTES = 64 << 20;
-
-  private static final List<Family> KEY_FAMILIES = List.of(Family.METADATA, Family.RECORDS);
+  private static final long STORAGE_MEMORY_BYTES =
+      (Long.getLong("storageMiB", 38 << 10) << 20) / SCALE;
 
   private final RocksEngineProvider engines;
   private final NodeStore nodeStore;
@@ -43,50 +40,54 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
   public ScaleModelStore(Path directory) {
     engines =
         new RocksEngineProvider(
-            new RocksEngineProvider.Config(directory, STORAGE_MEMORY_BYTES, 16, 1, false), this);
-    nodeStore = new EngineNodeStore(engines, engines.getRecordCacheBytes(), WRITE_BUFFER_BYTES);
+            new RocksEngineProvider.Config(
+                directory, STORAGE_MEMORY_BYTES, 16, PARTITION_COUNT, false),
+            this);
+    nodeStore = new EngineNodeStore(engines);
   }
 
-  public PartitionStore getPartition() {
-    return nodeStore.openPartition(0);
+  public List<PartitionStore> listPartitions() {
+    return IntStream.range(0, PARTITION_COUNT).mapToObj(nodeStore::openPartition).toList();
   }
 
-  /** Waits for the compactions too, as on a node whose compactions keep up. */
-  public void flushAndCompact() throws Exception {
-    TestStores.waitForFlush(getPartition());
-    while (getDatabase().getCompactor().measureBacklog().debtBytes() > 0) {
-      Thread.sleep(1);
+  /** Makes the model behave as a node whose compactions keep up. */
+  public void waitForCompactions() throws InterruptedException {
+    for (RocksDatabase database : listDatabases()) {
+      while (database.getCompactor().measureBacklog().debtBytes() > 0) {
+        Thread.sleep(1);
+      }
     }
   }
 
-  /** Returns what flushes and compactions have written to table and blob files. */
-  public Map<Family, Long> getWrittenBytes() throws RocksDBException {
-    Map<Family, Long> bytes = new EnumMap<>(Family.class);
-    for (Family family : Family.values()) {
+  public FamilyWork measureWork(Family family) throws RocksDBException {
+    double writtenBytes = 0;
+    double cpuSeconds = 0;
+    for (RocksDatabase database : listDatabases()) {
       Map<String, String> statistics =
-          getDatabase()
+          database
               .getNativeDatabase()
-              .getMapProperty(getDatabase().getHandle(family), "rocksdb.cfstats");
-      for (String name : List.of("compaction.Sum.WriteGB", "compaction.Sum.WblobGB")) {
-        bytes.merge(
-            family, (long) (Double.parseDouble(statistics.get(name)) * (1 << 30)), Long::sum);
-      }
+              .getMapProperty(database.getHandle(family), "rocksdb.cfstats");
+      writtenBytes += Double.parseDouble(statistics.get("compaction.Sum.WriteGB")) * (1 << 30);
+      cpuSeconds += Double.parseDouble(statistics.get("compaction.Sum.CompMergeCPU"));
     }
-    return bytes;
+    return new FamilyWork(writtenBytes, cpuSeconds);
   }
 
-  public Map<Family, Long> getStoredMegabytes() throws RocksDBException {
-    Map<Family, Long> megabytes = new EnumMap<>(Family.class);
-    for (Family family : KEY_FAMILIES) {
-      for (String name : List.of("rocksdb.live-sst-files-size", "rocksdb.live-blob-file-size")) {
-        long bytes =
-            getDatabase()
-                .getNativeDatabase()
-                .getLongProperty(getDatabase().getHandle(family), name);
-        megabytes.merge(family, bytes / 1_000_000, Long::sum);
-      }
+  /** Returns the sum of the numeric RocksDB property {@code name} over all partitions. */
+  public long getPropertySum(Family family, String name) throws RocksDBException {
+    long sum = 0;
+    for (RocksDatabase database : listDatabases()) {
+      sum += database.getNativeDatabase().getLongProperty(database.getHandle(family), name);
     }
-    return megabytes;
+    return sum;
+  }
+
+  /** Returns RocksDB's table of the first partition's flushes and compactions by level. */
+  public String formatStatistics(Family family) throws RocksDBException {
+    RocksDatabase database = listDatabases().getFirst();
+    return database
+        .getNativeDatabase()
+        .getProperty(database.getHandle(family), "rocksdb.cfstats-no-file-histogram");
   }
 
   @Override
@@ -100,7 +101,7 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
     return new CompactionPolicy(
         Integer.getInteger(family + ".level0Runs", policy.level0RunLimit()),
         Integer.getInteger(family + ".groupRuns", policy.groupRunLimit()),
-        policy.level0ByteLimit() / DATABASE_SCALE,
+        policy.level0ByteLimit() / PARTITION_SCALE,
         Integer.getInteger(family + ".spacePercent", (int) (100 * policy.meanSpaceRatio())) / 100.0,
         policy.seed());
   }
@@ -116,7 +117,10 @@ public final class ScaleModelStore implements RocksOptions.Adjuster, AutoCloseab
     nodeStore.close();
   }
 
-  private RocksDatabase getDatabase() {
-    return TestStores.getDatabase(engines, 0);
+  private List<RocksDatabase> listDatabases() {
+    return IntStream.range(0, PARTITION_COUNT)
+        .filter(groupId -> ((RocksEngine) engines.openEngine(groupId)).hasDatabase())
+        .mapToObj(groupId -> TestStores.getDatabase(engines, groupId))
+        .toList();
   }
 }
