@@ -2,9 +2,15 @@ package io.headwater.delta;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Iterates over the edits that {@link EditWriter} wrote. The getters describe the current edit. */
 public final class EditReader {
+  private static final VarHandle LITTLE_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private ByteReader reader;
   private final Reordering reordering;
   private int type;
@@ -28,6 +34,9 @@ public final class EditReader {
 
   /** Returns false after the last edit. */
   public boolean readNextEdit() {
+    if (reader.getRemaining() >= Long.BYTES && tryReadShortLiteral()) {
+      return true;
+    }
     if (reader.getRemaining() == 0) {
       return false;
     }
@@ -41,6 +50,31 @@ public final class EditReader {
     literalLength = type == EditWriter.ADD ? 0 : reader.readVarintAsInt();
     literalOffset = reader.skipBytes(literalLength);
     operand = type == EditWriter.REPLACE ? literalLength : signedField;
+    return true;
+  }
+
+  /**
+   * Reads a {@code REPLACE} or {@code SPLICE} whose header has up to two bytes and whose other
+   * fields have one. That is nearly every edit of a patch, but which of these forms comes next is
+   * unpredictable, so this does not branch on it.
+   */
+  private boolean tryReadShortLiteral() {
+    long bytes = (long) LITTLE_ENDIAN_LONG.get(reader.getBuffer(), reader.getOffset());
+    int secondByteBit = (int) (bytes >>> 7) & 1;
+    int header = ((int) bytes & 0x7F) | ((int) (bytes >>> 1) & 0x7F80 & -secondByteBit);
+    int fields = (int) (bytes >>> (Byte.SIZE << secondByteBit));
+    int spliceBit = header & EditWriter.SPLICE;
+    int zigzagSkip = fields & 0xFF;
+    int length = (fields >>> (Byte.SIZE * spliceBit)) & 0xFF;
+    if (((header & (0x4000 | EditWriter.ADD)) | ((zigzagSkip | length) & 0x80)) != 0) {
+      return false;
+    }
+    int fieldBytes = 2 + secondByteBit + spliceBit;
+    type = spliceBit;
+    copyLength = header >>> EditWriter.TYPE_BITS;
+    literalLength = length;
+    operand = length + ((((zigzagSkip >>> 1) ^ -(zigzagSkip & 1)) - length) & -spliceBit);
+    literalOffset = reader.skipBytes(fieldBytes + length) + fieldBytes;
     return true;
   }
 

@@ -27,6 +27,20 @@ public final class HashTree {
 
   private final long[] fields = new long[Key.LEAF_COUNT * FIELD_COUNT];
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchLeaves}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
+  /** Loads the leaves of {@code keyHashes} into the processor's cache, with overlapping misses. */
+  public void prefetchLeaves(long[] keyHashes) {
+    long bits = 0;
+    for (long hash : keyHashes) {
+      int offset = Key.getLeaf(hash) * FIELD_COUNT;
+      bits |= fields[offset] | fields[offset + FIELD_COUNT - 1];
+    }
+    prefetchedBits = bits;
+  }
+
   /**
    * Replaces the contribution of {@code previous} to the leaf of {@code key} with that of {@code
    * next}.

@@ -50,6 +50,10 @@ final class ByteArena {
     return arrays[(int) (address >>> OFFSET_BITS)];
   }
 
+  byte getByte(long address) {
+    return getArray(address)[(int) address & MAX_BLOCK_BYTES];
+  }
+
   /** Returns a reader that starts at {@code address}. The caller must know where to stop. */
   ByteReader openReader(long address) {
     byte[] block = getArray(address);

@@ -528,6 +528,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       synchronized (EnginePartitionStore.this) {
         long previousBytes = buffer.getCheckpointBytes();
         queueRange = getQueueRange();
+        prefetchKeys();
         steps.forEach(Runnable::run);
         keyRows.commitWrites(writes, () -> buffer.publishBatch(nextHeader, queueRange));
         keyCount += keyCountChange;
@@ -538,6 +539,14 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       }
       checkpointer.enforceBounds(writes.size());
       engine.throttleCommit(addedBytes);
+    }
+
+    /** One change after the other would wait for about five cache misses each. */
+    private void prefetchKeys() {
+      long[] keyHashes = new long[writes.size()];
+      Arrays.setAll(keyHashes, index -> writes.get(index).key().getHash());
+      tree.prefetchLeaves(keyHashes);
+      buffer.prefetchKeys(keyHashes);
     }
 
     private void countKey(Key key, @Nullable KeyMetadata metadata, int sign) {

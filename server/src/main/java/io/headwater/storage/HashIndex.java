@@ -27,6 +27,26 @@ final class HashIndex {
     return table == null ? ABSENT : table[findSlot(table, hash) + 1];
   }
 
+  /**
+   * Returns the address of each of {@code hashes}. A first pass loads their slots without branching
+   * on them, so that the processor's cache misses overlap.
+   */
+  synchronized long[] getAddresses(long[] hashes) {
+    long[] addresses = new long[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      long[] table = tables[getTableIndex(hashes[index])];
+      addresses[index] =
+          table == null ? ABSENT : table[((int) hashes[index] & (table.length - 2)) + 1];
+    }
+    for (int index = 0; index < hashes.length; index++) {
+      if (addresses[index] != ABSENT) {
+        long[] table = tables[getTableIndex(hashes[index])];
+        addresses[index] = table[findSlot(table, hashes[index]) + 1];
+      }
+    }
+    return addresses;
+  }
+
   synchronized void putAddress(long hash, long address) {
     int tableIndex = getTableIndex(hash);
     long[] table = tables[tableIndex];

@@ -51,6 +51,19 @@ final class KeyChangeLog {
   private final ByteWriter entryWriter = new ByteWriter();
   private long checkpointBytes;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
+
+  /** Loads what {@link #appendChange} reads for {@code keyHashes} into the processor's cache. */
+  void prefetchEntries(long[] keyHashes) {
+    int bits = 0;
+    for (long address : index.getAddresses(keyHashes)) {
+      bits |= address == HashIndex.ABSENT ? 0 : arena.getByte(address);
+    }
+    prefetchedBits = bits;
+  }
+
   void appendChange(KeyWrite write) {
     Key key = write.key();
     KeyMetadata previous = write.previous();

@@ -105,6 +105,11 @@ final class WriteBuffer implements EngineView {
     state = new State(captureChanges(), null, null, QueueRange.EMPTY);
   }
 
+  /** See {@link KeyChangeLog#prefetchEntries}. */
+  void prefetchKeys(long[] keyHashes) {
+    keyLog.prefetchEntries(keyHashes);
+  }
+
   void changeKey(KeyWrite write) {
     keyLog.appendChange(write);
   }
