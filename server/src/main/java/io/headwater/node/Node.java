@@ -233,7 +233,7 @@ public final class Node implements AutoCloseable {
             MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
             new SystemClock(),
             threads.getConsensusLoop(),
-            threads.createLogSyncScheduler(),
+            threads.getLogSyncScheduler(),
             threads.createLogIoPool()),
         store,
         DiskReadProbe.startProbe(

@@ -3,8 +3,8 @@ package io.headwater.node;
 import io.headwater.config.ConfigException;
 import io.headwater.config.NodeConfig;
 import io.headwater.frontend.connection.ClientMetrics;
+import io.headwater.frontend.connection.ClientMetrics.Counter;
 import io.headwater.runtime.BatchController;
-import io.headwater.runtime.BatchingScheduler;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.EventExecutorScheduler;
@@ -18,6 +18,7 @@ import io.headwater.runtime.ThreadScheduler;
 import io.headwater.runtime.ThrottledBackgroundExecutor;
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import io.headwater.runtime.TimeSlices;
+import io.headwater.runtime.WorkerPool;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
@@ -29,8 +30,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and stops a node's threads. {@code node.cores} sizes the pools. */
@@ -42,11 +44,20 @@ final class NodeThreads implements AutoCloseable {
   private static final int WRITE_LATENCY_DIVISOR = 5;
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
-  private static final int MIN_CORES_FOR_CLIENT_LOOPS = 8;
+  private static final int MIN_CORES_FOR_CLIENT_LOOPS = 6;
 
   private static final Duration PARTITION_BATCH_INTERVAL = Duration.ofMillis(2);
 
+  /** A write waits for four polls. Reads alone need only two per batch of Raft. */
+  private static final Duration POLL_PERIOD_WITH_WRITES = Duration.ofNanos(500_000);
+
+  private static final Duration POLL_PERIOD_WITHOUT_WRITES = Duration.ofMillis(1);
+
+  /** Beyond /** Beyond this many partitions, several share a scheduler. */
+  private static final int MAX_PARTITION_SCHEDULER_COUNT = 64;
+
   private final int cores;
+  private final int partitionCount;
   private final @Nullable CpuAssignment cpus;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NettyNetwork network;
@@ -54,7 +65,8 @@ final class NodeThreads implements AutoCloseable {
   private final ThrottledBackgroundExecutor backgroundExecutor;
   private final List<Runnable> stopSteps = new CopyOnWriteArrayList<>();
   private final ProcessCpuMonitor cpuMonitor = new ProcessCpuMonitor();
-  private final List<ThreadScheduler> batchingThreads = new CopyOnWriteArrayList<>();
+  private final ThreadScheduler logSyncThread;
+  private final WorkerPool partitionWorkers;
   private int pinnedLoopCount;
 
   NodeThreads(
@@ -63,12 +75,25 @@ final class NodeThreads implements AutoCloseable {
       @Nullable NodeSecurity security,
       Consumer<Throwable> fatalErrorHandler) {
     this.cores = config.node().cores();
+    this.partitionCount = config.cluster().partitionCount();
     this.cpus = config.node().cpus();
     this.fatalErrorHandler = fatalErrorHandler;
     network = new NettyNetwork(fatalErrorHandler, security);
     consensusLoop = network.createScheduler("consensus");
     prepareEventLoop(consensusLoop);
-    startBatchControl(ResourceMonitor.createMonitor(config.node().dataDirectory()));
+    logSyncThread = createScheduler("log-sync");
+    logSyncThread.execute(TimeSlices::requestShortSlice);
+    int workerCount = cpus == null ? cores * 3 / 4 : Math.min(cores, cpus.workerCpus().size());
+    partitionWorkers =
+        new WorkerPool(
+            "partition-",
+            Math.clamp(workerCount, 2, 16),
+            new SystemClock(),
+            consensusLoop,
+            fatalErrorHandler);
+    stopSteps.add(partitionWorkers::close);
+    NettyNetwork.setPollListener(consensusLoop, partitionWorkers);
+    startBatchControl(ResourceMonitor.createMonitor(config.node().dataDirectory()), metrics);
     if (security != null) {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
@@ -128,14 +153,14 @@ final class NodeThreads implements AutoCloseable {
     int loopCount =
         cpus != null
             ? cpus.requestCpus().size() - 1
-            : cores < MIN_CORES_FOR_CLIENT_LOOPS ? 0 : Math.max(2, cores / 5);
+            : cores < MIN_CORES_FOR_CLIENT_LOOPS ? 0 : Math.max(1, cores / 4);
     if (loopCount == 0) {
       return NettyNetwork.getEventLoop(consensusLoop);
     }
     EventLoopGroup eventLoops =
         NettyNetwork.createEventLoopGroup("client", Math.min(loopCount, 16));
     eventLoops.forEach(this::prepareEventLoop);
-    network.sharePolling(consensusLoop, eventLoops);
+    NettyNetwork.sharePolling(consensusLoop, eventLoops);
     stopSteps.addFirst(
         () ->
             eventLoops
@@ -156,18 +181,14 @@ final class NodeThreads implements AutoCloseable {
     return scheduler;
   }
 
-  Scheduler createLogSyncScheduler() {
-    Scheduler scheduler = createBatchingThread("log-sync");
-    scheduler.execute(TimeSlices::requestShortSlice);
-    return scheduler;
+  Scheduler getLogSyncScheduler() {
+    return logSyncThread;
   }
 
+  /** The last one also runs the metadata group. */
   List<Scheduler> createPartitionSchedulers() {
-    int workerCount = cpus == null ? cores / 2 : Math.min(cores, cpus.workerCpus().size());
-    return IntStream.range(0, Math.clamp(workerCount, 2, 16))
-        .mapToObj(index -> createBatchingThread("partition-" + index))
-        .<Scheduler>map(
-            thread -> new BatchingScheduler(thread, new SystemClock(), PARTITION_BATCH_INTERVAL))
+    return Stream.generate(partitionWorkers::createScheduler)
+        .limit(Math.min(partitionCount + 1, MAX_PARTITION_SCHEDULER_COUNT))
         .toList();
   }
 
@@ -188,26 +209,33 @@ final class NodeThreads implements AutoCloseable {
     stopSteps.forEach(Runnable::run);
   }
 
-  private Scheduler createBatchingThread(String threadName) {
-    ThreadScheduler thread = createScheduler(threadName);
-    batchingThreads.add(thread);
-    return thread;
-  }
-
-  private void startBatchControl(ResourceMonitor machine) {
+  private void startBatchControl(ResourceMonitor machine, ClientMetrics metrics) {
     var controller = new BatchController();
+    var lastWriteCount = new AtomicLong();
     createScheduler("batch-control")
         .scheduleRepeatedly(
             BatchController.SAMPLE_PERIOD,
             () -> {
               double factor =
                   controller.updateFactor(
-                      Math.max(machine.sampleCpuLoad(), cpuMonitor.sampleProcessCpuCount() / cores),
+                      cpuMonitor.sampleProcessCpuCount() / cores,
+                      machine.sampleCpuLoad(),
                       cpuMonitor.sampleMaxThreadUtilization());
-              batchingThreads.forEach(thread -> thread.setBatchFactor(factor));
-              // A read waits for this interval several times.
-              consensusLoop.setBatchFactor(Math.min(1, factor));
+              long writeCount = metrics.getCount(Counter.WRITES);
+              applyBatchFactor(factor, lastWriteCount.getAndSet(writeCount) != writeCount);
             });
+  }
+
+  private void applyBatchFactor(double factor, boolean hasWrites) {
+    consensusLoop.setBatchFactor(factor);
+    partitionWorkers.setBatchInterval(consensusLoop.scaleBatchInterval(PARTITION_BATCH_INTERVAL));
+    // With spare CPUs, the next sync starts as soon as the last one has ended.
+    logSyncThread.setBatchFactor(factor * Math.min(1, 2 * factor));
+    NettyNetwork.setMaxPollPeriod(
+        consensusLoop,
+        hasWrites
+            ? consensusLoop.scaleBatchInterval(POLL_PERIOD_WITH_WRITES)
+            : POLL_PERIOD_WITHOUT_WRITES);
   }
 
   private void prepareEventLoop(Executor eventLoop) {

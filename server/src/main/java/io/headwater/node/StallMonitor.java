@@ -33,7 +33,7 @@ final class StallMonitor {
   StallMonitor(NodeResources resources) {
     pauseDetector = new PauseDetector(resources.logEnvironment().clock());
     for (Scheduler scheduler : resources.partitionSchedulers()) {
-      probes.add(new Probe("partition-" + probes.size(), scheduler, new AtomicInteger()));
+      probes.add(new Probe("partition-*", scheduler, new AtomicInteger()));
     }
     probes.add(
         new Probe("log-sync", resources.logEnvironment().syncScheduler(), new AtomicInteger()));

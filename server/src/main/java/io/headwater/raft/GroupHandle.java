@@ -47,7 +47,8 @@ final class GroupHandle implements RaftGroup {
       throw new IllegalArgumentException(
           "payload has %d bytes; expected 1 to %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
     }
-    submitToLeader(leader -> leader.propose(term, payload, onAppended, onCommitted));
+    requests.submitProposal(
+        createLeaderRequest(leader -> leader.propose(term, payload, onAppended, onCommitted)));
   }
 
   @Override
@@ -104,12 +105,15 @@ final class GroupHandle implements RaftGroup {
   }
 
   private void submitToLeader(Consumer<Leader> action) {
-    requests.submit(
-        () -> {
-          if (replica != null && replica.getRole() instanceof Leader leader) {
-            action.accept(leader);
-            replica.markChanged();
-          }
-        });
+    requests.submit(createLeaderRequest(action));
+  }
+
+  private Runnable createLeaderRequest(Consumer<Leader> action) {
+    return () -> {
+      if (replica != null && replica.getRole() instanceof Leader leader) {
+        action.accept(leader);
+        replica.markChanged();
+      }
+    };
   }
 }

@@ -182,6 +182,10 @@ final class HostContext {
     snapshotOutbox.sendBatches();
   }
 
+  long getNanoTime() {
+    return clock.getNanoTime();
+  }
+
   long getWallTimeMillis() {
     return clock.getWallTimeMillis();
   }

@@ -201,9 +201,12 @@ final class Leader implements Role {
     }
   }
 
-  /** Sends the commit index with the next batch of requests, whose messages it then shares. */
+  /**
+   * Sends the commit index with the next requests, whose messages it then shares. Under load, the
+   * next append, read reply or tick carries it instead.
+   */
   private void queueCommitNotice() {
-    if (!commitNoticeQueued && !followers.isEmpty()) {
+    if (!commitNoticeQueued && !followers.isEmpty() && !replica.context.requests.isBatching()) {
       commitNoticeQueued = true;
       replica.context.requests.submit(
           () -> {
@@ -245,6 +248,7 @@ final class Leader implements Role {
         follower.sendHeartbeat();
       }
     }
+    commitNoticeDue = true;
     if (!Memberships.hasQuorum(replica.getMembership().voters(), this::supportsQuorum)) {
       stepDown("no majority responds");
     } else if (handingOver) {

@@ -1,10 +1,12 @@
 package io.headwater.raft;
 
 import io.headwater.runtime.HeapBudget;
+import io.headwater.runtime.Scheduler;
 import io.headwater.wal.GroupLog;
 import io.headwater.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -16,10 +18,15 @@ import java.util.function.Consumer;
 final class MachineDriver {
   private static final byte[] NO_PAYLOAD = new byte[0];
 
-  /** A busy follower collects this much for one store batch (journal/node-cpu.md). */
-  private static final int DEFERRED_ENTRY_COUNT = 12;
+  /**
+   * A busy follower collects this much for one store batch, or the entries of this time
+   * (journal/one-worker.md).
+   */
+  private static final long DEFERRED_BYTES = 48 << 10;
 
-  private static final long DEFERRED_BYTES = 8 << 10;
+  private static final long MAX_DEFERRAL_NANOS = 100_000_000;
+
+  private static final int BUSY_ENTRIES_PER_TICK = 6;
 
   /**
    * The window for the entries that arrived during an installation. Their keys are uncached, and
@@ -38,6 +45,7 @@ final class MachineDriver {
   private final GroupReplica replica;
   private final GroupLog log;
   private final StateMachine machine;
+  private final Scheduler machineScheduler;
   private final MachineQueue machineQueue;
   private final LogPosition initialPosition;
   private final HeapBudget.Account memory;
@@ -51,6 +59,7 @@ final class MachineDriver {
   private int oldestTickIndex;
   private State state = State.AHEAD_OF_LOG;
   private long dispatchedIndex;
+  private long lastDispatchNanos;
   private long commitIndexAtInstall;
   private boolean reading;
   private long commitIndexAtTick;
@@ -72,9 +81,10 @@ final class MachineDriver {
     this.log = replica.log;
     this.memory = replica.context.applyBudget.openAccount();
     this.machine = definition.machine();
+    this.machineScheduler = definition.machineScheduler();
     this.machineQueue =
-        new MachineQueue(
-            definition.machineScheduler(), this::applyOnMachine, () -> leadershipReported);
+        new MachineQueue(machineScheduler, this::applyOnMachine, () -> leadershipReported);
+    this.lastDispatchNanos = replica.context.getNanoTime();
     this.initialPosition = definition.appliedPosition();
   }
 
@@ -210,7 +220,9 @@ final class MachineDriver {
 
   void handleTick() {
     long commitIndex = replica.getCommitIndex();
-    busy = commitIndex - commitIndexAtTick >= DEFERRED_ENTRY_COUNT / 2;
+    busy =
+        commitIndex - commitIndexAtTick >= BUSY_ENTRIES_PER_TICK
+            || replica.context.requests.isBatching();
     commitIndexAtTick = commitIndex;
     recentCommitIndexes[oldestTickIndex] = commitIndex;
     oldestTickIndex = (oldestTickIndex + 1) % recentCommitIndexes.length;
@@ -227,16 +239,20 @@ final class MachineDriver {
 
   /** Nobody waits for a follower that serves no reads, and a larger batch costs less per entry. */
   private boolean isDeferringEntries() {
-    long commitIndex = replica.getCommitIndex();
     return busy
+        && !replay.isReplaying()
         && replica.getRole() instanceof Follower
         && !replica.reads.hasRecentReads()
-        && commitIndex - dispatchedIndex < DEFERRED_ENTRY_COUNT
-        && log.getEntryBytes(dispatchedIndex + 1, commitIndex) < DEFERRED_BYTES;
+        && log.getUnappliedBytes() < DEFERRED_BYTES
+        && replica.context.getNanoTime() - lastDispatchNanos < MAX_DEFERRAL_NANOS;
   }
 
-  private boolean isReadAwaitingEntries() {
-    return replica.getRole() instanceof Follower && replica.reads.hasRecentReads();
+  /** A leader's next writes wait for its entries, and at a follower only reads do. */
+  private Executor selectExecutor() {
+    if (!(replica.getRole() instanceof Follower)) {
+      return machineScheduler::executeInBatch;
+    }
+    return replica.reads.hasRecentReads() ? machineScheduler : machineScheduler::executeAfterBatch;
   }
 
   void applyCommittedEntries() {
@@ -295,6 +311,7 @@ final class MachineDriver {
     long lastIndex = entries.getLast().index();
     long byteCount = log.getEntryBytes(dispatchedIndex + 1, lastIndex);
     dispatchedIndex = lastIndex;
+    lastDispatchNanos = replica.context.getNanoTime();
     log.markApplied(lastIndex);
     queuedBytes.addAndGet(byteCount);
     long excessBytes = replica.context.getExcessBytes(byteCount);
@@ -306,7 +323,7 @@ final class MachineDriver {
       committed.add(new StateMachine.Entry(position, getPayload(entry)));
     }
     machineQueue.submitEntries(
-        committed, isReadAwaitingEntries(), () -> releaseWindow(byteCount, excessBytes));
+        committed, selectExecutor(), () -> releaseWindow(byteCount, excessBytes));
     if (replica.getRole() instanceof Leader leader) {
       leader.noteEntriesDispatched(lastIndex);
     }

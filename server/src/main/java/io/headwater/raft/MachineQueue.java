@@ -51,10 +51,10 @@ final class MachineQueue {
     submitTask(scheduler, new Call(action));
   }
 
-  /** Unless {@code urgent}, uses {@link Scheduler#executeInBatch}. */
-  void submitEntries(List<Entry> entries, boolean urgent, Runnable onApplied) {
+  /** {@code executor} is one of the scheduler's methods of submission. */
+  void submitEntries(List<Entry> entries, Executor executor, Runnable onApplied) {
     unappliedBatchCount.incrementAndGet();
-    submitTask(urgent ? scheduler : scheduler::executeInBatch, new Batch(entries, onApplied));
+    submitTask(executor, new Batch(entries, onApplied));
   }
 
   private void submitTask(Executor executor, Task task) {

@@ -16,13 +16,21 @@ public interface Scheduler extends Executor {
     execute(task);
   }
 
+  /**
+   * Like {@link #executeInBatch}, for a task that no client awaits. The batches of other schedulers
+   * on the same threads run first.
+   */
+  default void executeAfterBatch(Runnable task) {
+    executeInBatch(task);
+  }
+
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   void schedule(Duration delay, Runnable task);
 
   /**
    * Runs {@code task} about {@code interval} after the previous batch began. Until then the
    * scheduler may sleep through other tasks and socket events, so that they share one wakeup. Call
-   * it in a task of this scheduler.
+   * it in a task of this scheduler, while no other batch is scheduled.
    */
   default void scheduleBatch(Duration interval, Runnable task) {
     schedule(interval, task);

@@ -2,6 +2,7 @@ package io.headwater.transport;
 
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.EventExecutorScheduler;
+import io.headwater.runtime.PollListener;
 import io.headwater.runtime.Scheduler;
 import io.headwater.security.NodeSecurity;
 import io.netty.bootstrap.Bootstrap;
@@ -11,11 +12,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -26,11 +26,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -46,11 +46,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
 
-  /**
-   * The time for which an event loop runs tasks between two reads of its sockets. Netty's default
-   * of 1 s exceeds the timeout after which followers replace their leader.
-   */
-  private static final int MAX_TASK_MILLIS_PER_ITERATION = 10;
+  /** Netty would adapt this size to the acknowledgements, and read an append in several calls. */
+  private static final int READ_BYTES = 64 << 10;
+
+  private static final int MAX_READS_PER_POLL = 16;
 
   private final boolean usesEpoll;
   private final @Nullable NodeSecurity security;
@@ -166,6 +165,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private void configureChannel(Channel channel, NettyConnection connection) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_POLL));
     channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
     if (security != null) {
       security.secureNodeChannel(channel, /* accepted= */ channel.parent() != null);
@@ -184,7 +187,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private NettyScheduler createEventLoopScheduler(String threadName) {
     var eventLoop =
-        createEventLoop(
+        new NettyPollingEventLoop(
             null,
             new ThreadPerTaskExecutor(new DefaultThreadFactory(threadName, /* daemon= */ true)),
             usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -202,28 +205,31 @@ public final class NettyNetwork implements Network, AutoCloseable {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory factory, Object... arguments) {
-        return createEventLoop(this, executor, factory);
+        return new NettyPollingEventLoop(this, executor, factory);
       }
     };
   }
 
-  /** Makes {@code eventLoops} sleep between polls while {@code scheduler} runs in batches. */
-  public void sharePolling(Scheduler scheduler, EventLoopGroup eventLoops) {
+  /**
+   * While {@code scheduler} runs in batches, makes {@code eventLoops} poll too, on its thread if
+   * that has time to spare.
+   *
+   * @param eventLoops a result of {@link #createEventLoopGroup}
+   */
+  public static void sharePolling(Scheduler scheduler, EventLoopGroup eventLoops) {
     for (var eventLoop : eventLoops) {
-      var follower = new NettyScheduler((EventLoop) eventLoop, fatalErrorHandler);
-      follower.execute(() -> follower.followPolls(requireEventLoop(scheduler)));
+      ((NettyPollingEventLoop) eventLoop).setPrimaryLoop(requireEventLoop(scheduler).eventLoop);
     }
   }
 
-  private static IoEventLoop createEventLoop(
-      @Nullable IoEventLoopGroup group, Executor executor, IoHandlerFactory factory) {
-    return new SingleThreadIoEventLoop(
-        group,
-        executor,
-        factory,
-        /* maxPendingTasks= */ Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
-        MAX_TASK_MILLIS_PER_ITERATION);
+  /** Sets the one listener of the polls between the batches of {@code scheduler}. */
+  public static void setPollListener(Scheduler scheduler, PollListener listener) {
+    requireEventLoop(scheduler).eventLoop.setListener(listener);
+  }
+
+  /** Limits the time between two polls of {@code scheduler}. */
+  public static void setMaxPollPeriod(Scheduler scheduler, Duration period) {
+    requireEventLoop(scheduler).eventLoop.setMaxPollPeriodNanos(period.toNanos());
   }
 
   /** Returns the event loop behind a result of {@link #createScheduler}. */

@@ -47,7 +47,9 @@ final class EntryCache {
     while (count < entries.size() && entries.get(count).index() <= index) {
       sizeListener.accept(-getHeapBytes(entries.get(count++)));
     }
-    entries.subList(0, count).clear();
+    if (count > 0) {
+      entries.subList(0, count).clear();
+    }
   }
 
   private static long getHeapBytes(LogEntry entry) {

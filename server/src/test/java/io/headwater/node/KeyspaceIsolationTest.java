@@ -43,6 +43,8 @@ class KeyspaceIsolationTest {
             .toList();
     deployment.writeKey("a-1", NAME);
     runStaged(0, keyspace -> keys.forEach(keyspace::deleteWrittenRecord));
+    // Unlike SCAN, the reads below name a key, so only a write makes them follow the apply.
+    runStaged(0, _ -> {});
 
     List<PartitionScan.Page> pages = new ArrayList<>();
     do {

@@ -9,7 +9,7 @@ final class BatchControllerTest {
 
   @Test
   void usesTheShortestIntervalsWithSpareCpus() {
-    assertThat(repeatSample(20, 0.4, 0.6)).isEqualTo(BatchController.MIN_FACTOR);
+    assertThat(repeatSample(20, 0.35, 0.6)).isEqualTo(BatchController.MIN_FACTOR);
   }
 
   @Test
@@ -24,6 +24,11 @@ final class BatchControllerTest {
     assertThat(repeatSample(20, 0.1, 0.95)).isEqualTo(BatchController.MAX_FACTOR);
   }
 
+  @Test
+  void batchesForAnIdleNodeOnABusyMachine() {
+    assertThat(controller.updateFactor(0.1, 0.65, 0.1)).isEqualTo(BatchController.MAX_FACTOR);
+  }
+
   /** The model has the measured saving of long intervals. */
   @Test
   void settlesAlthoughTheFactorChangesTheUtilization() {
@@ -31,7 +36,7 @@ final class BatchControllerTest {
     double previousFactor = 0;
     for (int sample = 0; sample < 50; sample++) {
       previousFactor = factor;
-      factor = controller.updateFactor(0.52 * Math.pow(factor, -0.25), 0);
+      factor = controller.updateFactor(0.52 * Math.pow(factor, -0.25), 0, 0);
     }
 
     assertThat(factor).isBetween(0.3, 1.0);
@@ -40,8 +45,8 @@ final class BatchControllerTest {
 
   private double repeatSample(int count, double cpuUtilization, double eventLoopUtilization) {
     for (int sample = 1; sample < count; sample++) {
-      controller.updateFactor(cpuUtilization, eventLoopUtilization);
+      controller.updateFactor(cpuUtilization, cpuUtilization, eventLoopUtilization);
     }
-    return controller.updateFactor(cpuUtilization, eventLoopUtilization);
+    return controller.updateFactor(cpuUtilization, cpuUtilization, eventLoopUtilization);
   }
 }

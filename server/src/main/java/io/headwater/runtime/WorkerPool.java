@@ -1,0 +1,331 @@
+package io.headwater.runtime;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of many {@link Scheduler}s, which may block, on as few threads as keep up with
+ * them. A wakeup and the cold caches after it cost as much as several writes
+ * (journal/one-worker.md).
+ *
+ * <p>While an event loop polls, the pool holds the tasks of {@link Scheduler#executeInBatch} for
+ * one batch per interval. One worker runs that batch, and another joins only if a scheduler has
+ * waited for half an interval. Otherwise each scheduler with tasks gets a worker at once.
+ *
+ * <p>After a task throws, or after {@link #close}, the pool drops all tasks. Thread-safe.
+ */
+public final class WorkerPool implements PollListener, AutoCloseable {
+  /** A scheduler that has run for this long yields its worker to the others. */
+  private static final long TIME_SLICE_NANOS = 500_000;
+
+  private static final long MIN_JOIN_DELAY_NANOS = 500_000;
+
+  /** A deferred scheduler runs when no other is ready, and becomes ready itself after this time. */
+  private static final long MAX_DEFERRAL_NANOS = 20_000_000;
+
+  /**
+   * With at least this interval, a batch starts only at the poll before a batch of the event loop,
+   * so that its proposals share the packets of that one.
+   */
+  private static final long MIN_ALIGNED_NANOS = 800_000;
+
+  /** In ascending order of urgency. A submission never lowers the state of its scheduler. */
+  private enum State {
+    IDLE,
+    DEFERRED,
+    HELD,
+    READY,
+    RUNNING
+  }
+
+  private final Clock clock;
+  private final Scheduler timer;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final List<Worker> workers = new ArrayList<>();
+  private volatile long batchIntervalNanos;
+  private volatile boolean stopped;
+
+  // Guarded by this object's lock. The first two may contain queues that have left that state.
+  private final Queue<TaskQueue> deferredQueues = new ArrayDeque<>();
+  private final Queue<TaskQueue> heldQueues = new ArrayDeque<>();
+  private final Queue<TaskQueue> readyQueues = new ArrayDeque<>();
+
+  /** A stack, so that the worker with the warmest caches runs next. */
+  private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
+
+  private boolean polled;
+  private boolean workerStarting;
+  private long lastBatchNanos;
+  private long lastWakeupNanos;
+
+  /**
+   * Starts {@code workerCount} daemon threads.
+   *
+   * @param timer runs the delays of {@link Scheduler#schedule}
+   * @param fatalErrorHandler gets the exception that escapes a task
+   */
+  public WorkerPool(
+      String threadNamePrefix,
+      int workerCount,
+      Clock clock,
+      Scheduler timer,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.clock = clock;
+    this.timer = timer;
+    this.fatalErrorHandler = fatalErrorHandler;
+    lastBatchNanos = clock.getNanoTime();
+    lastWakeupNanos = lastBatchNanos;
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(new Worker(threadNamePrefix + index));
+    }
+    idleWorkers.addAll(workers);
+    workers.forEach(worker -> worker.thread.start());
+  }
+
+  /** Returns a new scheduler. Its tasks run one at a time, but not always on the same thread. */
+  public Scheduler createScheduler() {
+    return new TaskQueue();
+  }
+
+  /** Sets the shortest time between two batches. */
+  public void setBatchInterval(Duration interval) {
+    batchIntervalNanos = interval.toNanos();
+  }
+
+  @Override
+  public void onPoll(boolean precedesBatch) {
+    Worker worker;
+    synchronized (this) {
+      polled = true;
+      long nowNanos = clock.getNanoTime();
+      // The margin keeps the jitter of the polls from adding a whole interval of the loop.
+      boolean due = nowNanos - lastBatchNanos >= batchIntervalNanos / 8 * 7;
+      if (batchIntervalNanos < MIN_ALIGNED_NANOS ? due || precedesBatch : due && precedesBatch) {
+        lastBatchNanos = nowNanos;
+        releaseHeldQueues(nowNanos);
+        releaseDeferredQueues(MAX_DEFERRAL_NANOS, nowNanos);
+      }
+      worker = takeNeededWorker(nowNanos);
+    }
+    wakeWorker(worker);
+  }
+
+  @Override
+  public void onPollingStopped() {
+    Worker worker;
+    synchronized (this) {
+      polled = false;
+      long nowNanos = clock.getNanoTime();
+      releaseHeldQueues(nowNanos);
+      releaseDeferredQueues(0, nowNanos);
+      worker = takeNeededWorker(nowNanos);
+    }
+    wakeWorker(worker);
+  }
+
+  /** Waits for the running tasks to finish. No task may call it. */
+  @Override
+  public void close() {
+    stopped = true;
+    workers.forEach(worker -> LockSupport.unpark(worker.thread));
+    try {
+      for (Worker worker : workers) {
+        worker.thread.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void releaseHeldQueues(long nowNanos) {
+    for (TaskQueue queue; (queue = heldQueues.poll()) != null; ) {
+      if (queue.state == State.HELD) {
+        markReady(queue, nowNanos);
+      }
+    }
+  }
+
+  private void releaseDeferredQueues(long minAgeNanos, long nowNanos) {
+    for (TaskQueue queue; (queue = pollDeferredQueue(minAgeNanos, nowNanos)) != null; ) {
+      markReady(queue, nowNanos);
+    }
+  }
+
+  private @Nullable TaskQueue pollDeferredQueue(long minAgeNanos, long nowNanos) {
+    while (!deferredQueues.isEmpty() && deferredQueues.element().state != State.DEFERRED) {
+      deferredQueues.remove();
+    }
+    TaskQueue oldest = deferredQueues.peek();
+    return oldest != null && nowNanos - oldest.waitStartNanos >= minAgeNanos
+        ? deferredQueues.remove()
+        : null;
+  }
+
+  private void markReady(TaskQueue queue, long nowNanos) {
+    queue.state = State.READY;
+    queue.waitStartNanos = nowNanos;
+    readyQueues.add(queue);
+  }
+
+  private void raiseState(TaskQueue queue, State requestedState) {
+    Worker worker = null;
+    synchronized (this) {
+      State state = polled ? requestedState : State.READY;
+      if (queue.state.compareTo(state) >= 0) {
+        return;
+      }
+      long nowNanos = clock.getNanoTime();
+      if (state == State.READY) {
+        markReady(queue, nowNanos);
+        worker = takeNeededWorker(nowNanos);
+      } else {
+        queue.state = state;
+        queue.waitStartNanos = nowNanos;
+        (state == State.HELD ? heldQueues : deferredQueues).add(queue);
+      }
+    }
+    wakeWorker(worker);
+  }
+
+  /**
+   * Returns the idle worker that must be woken, if any. A starting worker and each poll repeat this
+   * check, so no scheduler stays behind a blocked task while a worker is idle.
+   */
+  private @Nullable Worker takeNeededWorker(long nowNanos) {
+    TaskQueue oldest = readyQueues.peek();
+    if (oldest == null || workerStarting || idleWorkers.isEmpty()) {
+      return null;
+    }
+    long joinDelayNanos = Math.max(MIN_JOIN_DELAY_NANOS, batchIntervalNanos / 2);
+    if (polled
+        && idleWorkers.size() < workers.size()
+        && (nowNanos - oldest.waitStartNanos < joinDelayNanos
+            || nowNanos - lastWakeupNanos < MIN_JOIN_DELAY_NANOS)) {
+      return null;
+    }
+    workerStarting = true;
+    lastWakeupNanos = nowNanos;
+    return idleWorkers.pop();
+  }
+
+  private static void wakeWorker(@Nullable Worker worker) {
+    if (worker != null) {
+      worker.woken = true;
+      LockSupport.unpark(worker.thread);
+    }
+  }
+
+  private final class Worker {
+    final Thread thread;
+    volatile boolean woken;
+
+    Worker(String threadName) {
+      thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runUntilStopped);
+    }
+
+    private void runUntilStopped() {
+      try {
+        while (!stopped) {
+          if (woken) {
+            woken = false;
+            for (TaskQueue queue = takeQueue(null); queue != null; queue = takeQueue(queue)) {
+              queue.runTasks();
+            }
+          } else {
+            LockSupport.park(this);
+          }
+        }
+      } catch (Throwable failure) {
+        stopped = true;
+        fatalErrorHandler.accept(failure);
+      }
+    }
+
+    /**
+     * Returns the next queue to run, or makes this worker idle.
+     *
+     * @param finished null if this worker has just been woken
+     */
+    private @Nullable TaskQueue takeQueue(@Nullable TaskQueue finished) {
+      TaskQueue next;
+      Worker additionalWorker;
+      synchronized (WorkerPool.this) {
+        long nowNanos = clock.getNanoTime();
+        if (finished == null) {
+          workerStarting = false;
+        } else {
+          // In this order, a submitter that saw RUNNING has added its task before the check.
+          finished.state = State.IDLE;
+          if (!finished.tasks.isEmpty()) {
+            markReady(finished, nowNanos);
+          }
+        }
+        next = readyQueues.isEmpty() ? pollDeferredQueue(0, nowNanos) : readyQueues.remove();
+        if (next == null || stopped) {
+          idleWorkers.push(this);
+          return null;
+        }
+        next.state = State.RUNNING;
+        next.sliceEndNanos = nowNanos + TIME_SLICE_NANOS;
+        additionalWorker = takeNeededWorker(nowNanos);
+      }
+      wakeWorker(additionalWorker);
+      return next;
+    }
+  }
+
+  private final class TaskQueue implements Scheduler {
+    final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    /** Changed under the pool's lock. */
+    volatile State state = State.IDLE;
+
+    long waitStartNanos;
+    long sliceEndNanos;
+
+    @Override
+    public void execute(Runnable task) {
+      submitTask(task, State.READY);
+    }
+
+    @Override
+    public void executeInBatch(Runnable task) {
+      submitTask(task, State.HELD);
+    }
+
+    @Override
+    public void executeAfterBatch(Runnable task) {
+      submitTask(task, State.DEFERRED);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      timer.schedule(delay, () -> executeInBatch(task));
+    }
+
+    private void submitTask(Runnable task, State requestedState) {
+      if (!stopped) {
+        tasks.add(task);
+        if (state.compareTo(requestedState) < 0) {
+          raiseState(this, requestedState);
+        }
+      }
+    }
+
+    void runTasks() {
+      for (Runnable task; !stopped && (task = tasks.poll()) != null; ) {
+        RequestBudget.runTask(task);
+        if (tasks.isEmpty() || clock.getNanoTime() - sliceEndNanos >= 0) {
+          return;
+        }
+      }
+    }
+  }
+}
