@@ -9,6 +9,7 @@ import io.headwater.frontend.RespServer;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.DescriptorBudget;
+import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
@@ -238,6 +239,7 @@ public final class Node implements AutoCloseable {
         store,
         DiskReadProbe.startProbe(
             directory.getStoreDirectory(), threads.createScheduler("disk-probe")),
+        ResourceMonitor.createMonitor(directory.getPath())::sampleStealShare,
         siteMarker,
         decorator.apply(threads.getNetwork()),
         new SecureRandom(),

@@ -10,6 +10,7 @@ import io.headwater.transport.Network;
 import io.headwater.wal.LogEnvironment;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
  * and closes them.
  *
  * @param logEnvironment also provides the clock and the consensus scheduler
+ * @param stealShare returns the share of the CPUs' time that was stolen since its last call
  * @param random thread-safe, and seeded differently at every start
  * @param linkSchedulers creates a scheduler of {@code network} for a thread name
  */
@@ -26,6 +28,7 @@ public record NodeResources(
     LogEnvironment logEnvironment,
     NodeStore store,
     DelayMeter diskReadDelays,
+    DoubleSupplier stealShare,
     SiteMarker siteMarker,
     Network network,
     RandomGenerator random,

@@ -1,6 +1,7 @@
 package io.headwater.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /** Averages the delays of a probe, of which one is outstanding at a time. Thread-safe. */
 public final class DelayMeter {
@@ -28,6 +29,26 @@ public final class DelayMeter {
           meter.beginProbe(PROBE_PERIOD);
         });
     return meter;
+  }
+
+  /** Returns a meter of how long tasks wait for {@code pool}. {@code timer} starts the probes. */
+  public static DelayMeter monitorPool(Executor pool, Scheduler timer, Clock clock) {
+    var meter = new DelayMeter(clock);
+    meter.probePool(pool, timer);
+    return meter;
+  }
+
+  private void probePool(Executor pool, Scheduler timer) {
+    timer.schedule(
+        PROBE_PERIOD,
+        () -> {
+          beginProbe(Duration.ZERO);
+          pool.execute(
+              () -> {
+                endProbe();
+                probePool(pool, timer);
+              });
+        });
   }
 
   /** Starts a probe that is delayed once it takes longer than {@code expectedDuration}. */

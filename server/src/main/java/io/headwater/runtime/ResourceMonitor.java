@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -29,6 +30,7 @@ public final class ResourceMonitor {
   // The columns of a CPU in /proc/stat, and of a block device's statistics.
   private static final int IDLE_COLUMN = 3;
   private static final int IO_WAIT_COLUMN = 4;
+  private static final int STEAL_COLUMN = 7;
   private static final int CPU_COLUMN_COUNT = 8;
   private static final int READ_COUNT_COLUMN = 0;
   private static final int READ_MILLIS_COLUMN = 3;
@@ -53,6 +55,7 @@ public final class ResourceMonitor {
   private final DoubleSupplier containerLoad;
   private final double maxCpuLoad;
   private final CounterRatio cpuLoad = new CounterRatio();
+  private final CounterRatio stealShare = new CounterRatio();
   private final CounterRatio diskReadMillis = new CounterRatio();
 
   /**
@@ -87,18 +90,31 @@ public final class ResourceMonitor {
 
   /** Time that a hypervisor has withheld counts as busy. */
   public double sampleCpuLoad() {
-    long busyTicks = 0;
+    return sampleCpuShare(
+        cpuLoad, ticks -> sumTicks(ticks) - ticks[IDLE_COLUMN] - ticks[IO_WAIT_COLUMN]);
+  }
+
+  /** Returns the share of the CPUs' time that a hypervisor has withheld since the last call. */
+  public double sampleStealShare() {
+    return sampleCpuShare(stealShare, ticks -> ticks[STEAL_COLUMN]);
+  }
+
+  private static long sumTicks(long[] ticks) {
+    return Arrays.stream(ticks).limit(CPU_COLUMN_COUNT).sum();
+  }
+
+  private double sampleCpuShare(CounterRatio ratio, ToLongFunction<long[]> selector) {
+    long selectedTicks = 0;
     long totalTicks = 0;
     for (String line : readLines(cpuFile)) {
       String[] nameAndColumns = line.split(" ", 2);
       if (cpuNames.contains(nameAndColumns[0])) {
         long[] ticks = parseColumns(nameAndColumns[1]);
-        long sum = Arrays.stream(ticks).limit(CPU_COLUMN_COUNT).sum();
-        totalTicks += sum;
-        busyTicks += sum - ticks[IDLE_COLUMN] - ticks[IO_WAIT_COLUMN];
+        totalTicks += sumTicks(ticks);
+        selectedTicks += selector.applyAsLong(ticks);
       }
     }
-    return cpuLoad.computeRatio(busyTicks, totalTicks);
+    return ratio.computeRatio(selectedTicks, totalTicks);
   }
 
   /** Returns the mean duration of a read, with its wait in the device's queue. */

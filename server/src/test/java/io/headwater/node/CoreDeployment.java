@@ -56,6 +56,7 @@ final class CoreDeployment {
     NodeCore core;
     EngineNodeStore store;
     DelayMeter diskReadDelays;
+    double stealShare;
 
     /** Returns another host with a copy of this one's disks. */
     Host createCopy() {
@@ -181,6 +182,7 @@ final class CoreDeployment {
                     process.createExecutor()),
                 host.store,
                 host.diskReadDelays,
+                () -> host.stealShare,
                 siteMarkers.computeIfAbsent(name, _ -> new SimulatedSiteMarker()),
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),

@@ -23,6 +23,7 @@ class SlowNodeTest {
   @CsvSource({
     "DISK_READ, 3, a-1",
     "DISK_READ, 5, a-2",
+    "CPU_STEAL, 5, a-3",
     "CPU, 3, a-2",
     "CPU, 5, a-1",
     "NETWORK, 3, a-3",
@@ -62,7 +63,7 @@ class SlowNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DISK_READ", "CPU", "NETWORK"})
+  @CsvSource({"DISK_READ", "CPU_STEAL", "CPU", "NETWORK"})
   void uniformlySlowSiteMovesNoLeader(Resource resource) {
     startSite(5);
     long termSum = sumTerms();
@@ -72,6 +73,20 @@ class SlowNodeTest {
 
     assertThat(listStates()).containsOnly(NodeState.UP);
     assertThat(sumTerms()).isEqualTo(termSum);
+  }
+
+  @Test
+  void threeStolenNodesOfFiveShedNoMoreThanTheOthersCanTake() {
+    startSite(5);
+
+    List.of("a-1", "a-2", "a-3").forEach(name -> slowNode(name, Resource.CPU_STEAL));
+    deployment.simulator.runFor(Duration.ofSeconds(35));
+
+    List<SiteStatus.Node> nodes = deployment.getStatus("a-1").nodes();
+    assertThat(nodes.subList(0, 3))
+        .allMatch(node -> node.state() == NodeState.DEGRADED && node.report().leaderCount() < 4);
+    assertThat(nodes.subList(3, 5))
+        .allMatch(node -> node.state() == NodeState.UP && node.report().leaderCount() <= 8);
   }
 
   @Test
@@ -127,6 +142,10 @@ class SlowNodeTest {
   private void slowNode(String name, Resource resource) {
     CoreDeployment.Host host = deployment.hosts.get(name);
     switch (resource) {
+      case CPU_STEAL -> {
+        host.stealShare = 0.45;
+        deployment.simulator.schedule(FAULT_DURATION, () -> host.stealShare = 0);
+      }
       case DISK_READ, DISK_SYNC ->
           host.process.probeSlowDisk(host.diskReadDelays, Duration.ofMillis(50), FAULT_DURATION);
       case CPU -> {

@@ -55,8 +55,7 @@ public final class NodeMonitor {
 
   /** A node that is {@code replaying} its log is busy, and leads nothing anyway. */
   public void handleTick(boolean replaying) {
-    List<Integer> nodeIds = directory.listReachableNodes();
-    roundTrips.sendProbe(nodeIds);
+    roundTrips.sendProbe(directory.listReachableNodes());
     long elapsedNanos = context.clock().getNanoTime() - lastSampleNanos;
     if (elapsedNanos < SlowNodeDetector.SAMPLE_PERIOD.toNanos()) {
       return;
@@ -64,8 +63,7 @@ public final class NodeMonitor {
     lastSampleNanos += elapsedNanos;
     SortedMap<Integer, Integer> requestRates = sampleRequestRates(elapsedNanos / 1e9);
     List<Measurements> peers =
-        nodeIds.stream()
-            .filter(nodeId -> nodeId != context.getLocalNodeId())
+        listPeers().stream()
             .map(directory::getMeasurements)
             .filter(peer -> !peer.health().delaySeconds().isEmpty())
             .toList();
@@ -73,14 +71,28 @@ public final class NodeMonitor {
     boolean busy = replaying || isBusierThanPeers(peers);
     detector.addSample(
         Map.of(
+            Resource.CPU_STEAL,
+            delays.stealShare(),
             Resource.DISK_READ,
-                Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
-            Resource.CPU, (busy ? delays.schedulingNanos() : delays.queueingNanos()) / 1e9,
-            Resource.DISK_SYNC, delays.logSyncNanos() / 1e9,
-            Resource.NETWORK, computeNetworkNanos(delays) / 1e9),
+            Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
+            Resource.CPU,
+            (busy ? delays.schedulingNanos() : delays.queueingNanos()) / 1e9,
+            Resource.DISK_SYNC,
+            delays.logSyncNanos() / 1e9,
+            Resource.NETWORK,
+            computeNetworkNanos(delays) / 1e9),
         replaying ? List.of() : peers.stream().map(Measurements::health).toList());
     logChange(detector.getHealth());
     measurements = new Measurements(detector.getHealth(), requestRates);
+  }
+
+  /** Returns the nodes that could take this one's leaders, and so have a similar load. */
+  private List<Integer> listPeers() {
+    return node.getReplicas().values().stream()
+        .flatMap(replica -> replica.getRaftGroup().getStatus().membership().voters().stream())
+        .filter(nodeId -> nodeId != context.getLocalNodeId())
+        .distinct()
+        .toList();
   }
 
   /** A probe and its reply also wait for the local threads, which is no fault of the network. */

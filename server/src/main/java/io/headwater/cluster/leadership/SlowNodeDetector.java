@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +18,22 @@ import org.jspecify.annotations.Nullable;
 final class SlowNodeDetector {
   static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);
 
-  /** A resource is slow above this multiple of the peers' median, and above its minimum delay. */
-  private static final int SLOW_RATIO = 5;
+  /**
+   * A resource is slow above {@code minSeconds}, and above {@code ratio} times the peers' median.
+   */
+  private record Threshold(double minSeconds, double ratio) {
+    static Threshold selectThreshold(Resource resource) {
+      return switch (resource) {
+        case CPU_STEAL -> new Threshold(0.3, 1.5);
+        case DISK_READ, CPU, NETWORK -> new Threshold(0.005, 5);
+        // A majority hides the syncs of one node.
+        case DISK_SYNC -> new Threshold(0.05, 5);
+      };
+    }
+  }
 
-  private static final double MIN_SLOW_SECONDS = 0.005;
-
-  /** A majority hides the syncs of one node. */
-  private static final double MIN_SLOW_SYNC_SECONDS = 0.05;
+  /** Less load would not cure a disk or a network with this multiple of its minimum delay. */
+  private static final int SEVERE_MULTIPLE = 4;
 
   private static final int WINDOW_SAMPLE_COUNT = 5;
 
@@ -42,8 +50,11 @@ final class SlowNodeDetector {
 
   private static final int MAX_BACKOFF_SAMPLE_COUNT = 160;
 
-  /** Shedding load delays the peers, so no more of a site may be degraded by its CPUs. */
-  private static final double MAX_DEGRADED_SHARE = 0.4;
+  /** After this many fast samples, the last increase does not explain a new delay. */
+  private static final int PROBATION_SAMPLE_COUNT = 30;
+
+  /** The share of their total weight that a node and its peers may shed onto the others. */
+  private static final double MAX_SHED_SHARE = 0.4;
 
   private final Deque<Map<Resource, Double>> samples = new ArrayDeque<>();
 
@@ -72,14 +83,22 @@ final class SlowNodeDetector {
     fastSampleCount = slowResource == null ? fastSampleCount + 1 : 0;
     double weight = health.leaderWeight();
     Resource cause = health.slowResource();
-    if (slowResource != null && isDecreaseDue(slowResource, peers)) {
-      weight = decreaseWeight(slowResource);
-      cause = slowResource;
-    } else if (health.isDegraded() && fastSampleCount >= backoffSampleCount) {
+    if (slowResource != null && isDecreaseDue()) {
+      weight = computeLowerWeight(slowResource, getDelay(delaySeconds, slowResource), peers);
+    } else if (health.isDegraded() && fastSampleCount >= computeRequiredFastCount()) {
       weight += WEIGHT_STEP;
       recentlyIncreased = true;
-    } else if (fastSampleCount > MAX_BACKOFF_SAMPLE_COUNT) {
-      backoffSampleCount = MIN_BACKOFF_SAMPLE_COUNT;
+    } else if (!health.isDegraded() && fastSampleCount > PROBATION_SAMPLE_COUNT) {
+      recentlyIncreased = false;
+      if (fastSampleCount > MAX_BACKOFF_SAMPLE_COUNT) {
+        backoffSampleCount = MIN_BACKOFF_SAMPLE_COUNT;
+      }
+    }
+    if (weight < health.leaderWeight()) {
+      cause = slowResource;
+      if (recentlyIncreased) {
+        backoffSampleCount = Math.min(2 * backoffSampleCount, MAX_BACKOFF_SAMPLE_COUNT);
+      }
       recentlyIncreased = false;
     }
     if (weight != health.leaderWeight()) {
@@ -89,29 +108,37 @@ final class SlowNodeDetector {
     health = new NodeHealth(weight, weight < 1 ? cause : null, computeMeanDelays());
   }
 
-  private boolean isDecreaseDue(Resource slowResource, List<NodeHealth> peers) {
-    long slowCount = verdicts.stream().filter(slow -> slow).count();
-    if (health.isDegraded()) {
-      return health.leaderWeight() > 0 && slowCount >= CONFIRMATION_SAMPLE_COUNT;
-    }
-    long degradedCount = peers.stream().filter(NodeHealth::isDegraded).count();
-    return slowCount >= DETECTION_SAMPLE_COUNT
-        && (slowResource != Resource.CPU
-            || degradedCount + 1 <= Math.max(1, MAX_DEGRADED_SHARE * (peers.size() + 1)));
+  private boolean isDecreaseDue() {
+    return verdicts.stream().filter(slow -> slow).count()
+        >= (health.isDegraded() ? CONFIRMATION_SAMPLE_COUNT : DETECTION_SAMPLE_COUNT);
   }
 
-  /** Less load can end a wait for the CPUs, but hardly one for a disk or a network. */
-  private double decreaseWeight(Resource slowResource) {
-    double step = 2 * WEIGHT_STEP;
-    if (recentlyIncreased) {
-      recentlyIncreased = false;
-      backoffSampleCount = Math.min(2 * backoffSampleCount, MAX_BACKOFF_SAMPLE_COUNT);
-      step = WEIGHT_STEP;
-    }
-    return slowResource == Resource.CPU ? Math.max(0, health.leaderWeight() - step) : 0;
+  /** An increase that has held suggests that the fault has ended. */
+  private int computeRequiredFastCount() {
+    return recentlyIncreased
+        ? Math.max(MIN_BACKOFF_SAMPLE_COUNT, backoffSampleCount / 4)
+        : backoffSampleCount;
   }
 
-  private static @Nullable Resource findSlowResource(
+  /** Returns the current weight if the peers can take no more. */
+  private double computeLowerWeight(Resource resource, double seconds, List<NodeHealth> peers) {
+    if (!isCpu(resource)
+        && seconds >= SEVERE_MULTIPLE * Threshold.selectThreshold(resource).minSeconds()) {
+      return 0;
+    }
+    double weight = Math.max(0, health.leaderWeight() - (recentlyIncreased ? 1 : 2) * WEIGHT_STEP);
+    double shedWeight = 1 - weight;
+    for (NodeHealth peer : peers) {
+      // A degraded peer with the same weight may take the same step before it hears of this one.
+      boolean concurrent = peer.isDegraded() && peer.leaderWeight() == health.leaderWeight();
+      shedWeight += 1 - (concurrent ? weight : peer.leaderWeight());
+    }
+    return shedWeight <= Math.max(1, MAX_SHED_SHARE * (peers.size() + 1))
+        ? weight
+        : health.leaderWeight();
+  }
+
+  private @Nullable Resource findSlowResource(
       Map<Resource, Double> delaySeconds, List<NodeHealth> peers) {
     if (peers.isEmpty()) {
       return null;
@@ -119,13 +146,27 @@ final class SlowNodeDetector {
     for (Resource resource : Resource.values()) {
       double[] peerSeconds =
           peers.stream().mapToDouble(peer -> getBaseline(peer, resource)).sorted().toArray();
-      double minSeconds = resource == Resource.DISK_SYNC ? MIN_SLOW_SYNC_SECONDS : MIN_SLOW_SECONDS;
-      if (Objects.requireNonNull(delaySeconds.get(resource))
-          > Math.max(minSeconds, SLOW_RATIO * peerSeconds[peerSeconds.length / 2])) {
+      // Hosts often steal from half of the peers at once, so the lower median applies to that.
+      double median =
+          peerSeconds[(peerSeconds.length - (resource == Resource.CPU_STEAL ? 1 : 0)) / 2];
+      Threshold threshold = Threshold.selectThreshold(resource);
+      double seconds = getDelay(delaySeconds, resource);
+      // The peers report means, which lag when all nodes slow down together.
+      if (seconds > threshold.minSeconds()
+          && Math.min(seconds, getDelay(computeMeanDelays(), resource))
+              > threshold.ratio() * median) {
         return resource;
       }
     }
     return null;
+  }
+
+  private static boolean isCpu(Resource resource) {
+    return resource == Resource.CPU || resource == Resource.CPU_STEAL;
+  }
+
+  private static double getDelay(Map<Resource, Double> delaySeconds, Resource resource) {
+    return delaySeconds.getOrDefault(resource, 0.0);
   }
 
   /** A round trip includes the time for which the peer does not run. */

@@ -63,7 +63,12 @@ public interface LocalNode {
    * @param schedulingNanos for a CPU, also of a thread without other tasks
    * @param queueingNanos for the threads that run requests
    */
-  record Delays(long diskReadNanos, long logSyncNanos, long schedulingNanos, long queueingNanos) {}
+  record Delays(
+      long diskReadNanos,
+      long logSyncNanos,
+      long schedulingNanos,
+      long queueingNanos,
+      double stealShare) {}
 
   void applySettings(Settings settings);
 

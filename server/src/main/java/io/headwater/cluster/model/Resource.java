@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** What a node's requests wait for. A slow resource also delays the probes of later ones. */
 public enum Resource {
+  /** Its delay is the time that a hypervisor withholds, per second of each CPU. */
+  CPU_STEAL,
   DISK_READ,
   CPU,
   DISK_SYNC,

@@ -6,9 +6,9 @@ import io.headwater.cluster.model.NodeHealth;
 import io.headwater.cluster.model.Resource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,22 +33,21 @@ class SlowNodeDetectorTest {
 
   /** The load that one node sheds saturates the next, so a detector without a limit would cycle. */
   @Test
-  void overloadNeverDegradesMostNodes() {
+  void overloadNeverShedsMoreThanTwoNodesOfFive() {
     List<SlowNodeDetector> detectors = Stream.generate(SlowNodeDetector::new).limit(5).toList();
 
     for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
       List<NodeHealth> healths = detectors.stream().map(SlowNodeDetector::getHealth).toList();
       int saturatedIndex =
-          IntStream.range(0, 5)
-              .filter(index -> !healths.get(index).isDegraded())
-              .min()
-              .orElseThrow();
+          healths.indexOf(
+              Collections.max(healths, Comparator.comparingDouble(NodeHealth::leaderWeight)));
       for (int index = 0; index < 5; index++) {
         List<NodeHealth> peers = new ArrayList<>(healths);
         peers.remove(index);
         detectors.get(index).addSample(createDelays(index == saturatedIndex ? 0.1 : 0.001), peers);
       }
-      assertThat(healths).filteredOn(NodeHealth::isDegraded).hasSizeLessThanOrEqualTo(2);
+      assertThat(healths.stream().mapToDouble(NodeHealth::leaderWeight).sum())
+          .isGreaterThanOrEqualTo(3);
     }
   }
 

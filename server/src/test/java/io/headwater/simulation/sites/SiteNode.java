@@ -120,6 +120,7 @@ final class SiteNode {
                 process.createExecutor()),
             ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
             diskReadDelays,
+            /* stealShare= */ () -> 0,
             new SimulatedSiteMarker(served),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
