@@ -5,7 +5,9 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A partition as of one batch. */
@@ -55,6 +57,24 @@ final class EnginePartitionSnapshot extends AbstractPartitionView implements Par
   @Override
   public @Nullable KeyMetadata getMetadata(Key key) {
     return snapshot.view.getMetadata(key);
+  }
+
+  @Override
+  public <T> List<@Nullable T> mapMetadataRows(List<Key> keys, Function<MetadataRow, T> mapper) {
+    return this.<T>readKeys(
+        keys,
+        _ -> null,
+        key -> {
+          byte[] rowKey = RowKeys.encodeKey(key);
+          byte[] value = view.getValue(Family.METADATA, rowKey);
+          return value == null ? null : mapper.apply(MetadataRow.decodeRow(rowKey, value));
+        });
+  }
+
+  @Override
+  public List<byte @Nullable []> getBaseRecords(List<Key> keys) {
+    return this.<byte[]>readKeys(
+        keys, _ -> null, key -> view.getValue(Family.RECORDS, RowKeys.encodeKey(key)));
   }
 
   @Override

@@ -72,11 +72,11 @@ public record MetadataRow(KeyMetadata metadata, int baseId, byte[] payload) {
     return KeyMetadata.readFrom(RowChecksums.verifyChecksum(rowKey, value));
   }
 
-  BasePatch getBasePatch() {
+  public BasePatch getBasePatch() {
     return new BasePatch(baseId, hasPatch() ? payload : NO_PAYLOAD);
   }
 
-  boolean hasPatch() {
+  public boolean hasPatch() {
     return hasRecordRow(metadata) && payload.length > 0;
   }
 

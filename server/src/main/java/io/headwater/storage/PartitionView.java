@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,29 @@ public interface PartitionView {
     List<@Nullable KeyMetadata> metadata = new ArrayList<>(keys.size());
     keys.forEach(key -> metadata.add(getMetadata(key)));
     return metadata;
+  }
+
+  /**
+   * Returns {@code mapper}'s result for the row of each of {@code keys}, or null for a key without
+   * one. A view that does not expose its patches presents every record as its own base.
+   */
+  default <T> List<@Nullable T> mapMetadataRows(List<Key> keys, Function<MetadataRow, T> mapper) {
+    List<@Nullable T> results = new ArrayList<>(keys.size());
+    for (KeyMetadata metadata : getAllMetadata(keys)) {
+      results.add(
+          metadata == null ? null : mapper.apply(MetadataRow.createUnpatched(metadata, null)));
+    }
+    return results;
+  }
+
+  /**
+   * Returns the record to which the patch of each of {@code keys} applies, or null. The caller
+   * bounds their size, and verifies what it derives from them.
+   */
+  default List<byte @Nullable []> getBaseRecords(List<Key> keys) {
+    List<byte @Nullable []> records = new ArrayList<>(keys.size());
+    keys.forEach(key -> records.add(getRecord(key)));
+    return records;
   }
 
   /** Visits the records and tombstones of {@code range} in key order, without reading records. */

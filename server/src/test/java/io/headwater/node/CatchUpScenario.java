@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * The benchmark's cut and catch-up in virtual time: the game workload, two sinks at 80 and 150 ms,
@@ -36,7 +37,7 @@ final class CatchUpScenario {
   private static final Map<String, String> DEFAULT_SETTINGS =
       parseSettings(
           "seed=1 nodes=3 partitions=24 writers=SESSIONS writes_per_second=15000 players=125000"
-              + " cut_seconds=120 link_factor=1 later_link_factor=1 configured_cap=false"
+              + " cut_seconds=120 earlier_writes=0 link_factor=1 later_link_factor=1 configured_cap=false"
               + " queue=32GiB memory=256MiB format=JSON background_mib=1024 sync_ms=5 timeout_seconds=56");
 
   private static final double LINK_BYTES_PER_WRITE = 941e6 / 8 / 300_000;
@@ -59,6 +60,7 @@ final class CatchUpScenario {
       double firstSinkSeconds,
       double utilization,
       long linkBytes,
+      long reverseLinkBytes,
       double maxLiveLagSeconds) {
     @Override
     public String toString() {
@@ -114,13 +116,21 @@ final class CatchUpScenario {
 
   public static void main(String[] arguments) {
     var scenario = new CatchUpScenario(String.join(" ", arguments));
-    System.out.println(scenario.measureCatchUp());
+    Result result = scenario.measureCatchUp();
+    System.out.println(result);
+    System.out.printf(
+        "bytes per missed write and sink: forward=%.1f reverse=%.1f%n",
+        result.linkBytes / 2.0 / scenario.countMissedWrites(),
+        result.reverseLinkBytes / 2.0 / scenario.countMissedWrites());
     System.out.println("link use per second, %: " + scenario.utilizationPercents);
   }
 
   Result measureCatchUp() {
     deployment.waitUntilStreaming("a-1");
     writeAll(listInitialRecords());
+    for (int count = 0; count < getNumber("earlier_writes"); count += BULK_WRITE_COUNT) {
+      writeAll(Stream.generate(traffic.getWorkload()::nextWrite).limit(BULK_WRITE_COUNT).toList());
+    }
     deployment.waitUntilStreaming("a-1");
     connectSink("b", Duration.ofMillis(40));
     connectSink("c", Duration.ofMillis(75));
@@ -144,6 +154,7 @@ final class CatchUpScenario {
   private Result waitUntilCaughtUp() {
     long healNanos = simulator.getNanoTime();
     long healBytes = link.getTransferredBytes();
+    long healReverseBytes = reverseLink.getTransferredBytes();
     double seconds = 0;
     double firstSinkSeconds = 0;
     double busySeconds = 0;
@@ -175,6 +186,7 @@ final class CatchUpScenario {
         firstSinkSeconds,
         busySeconds / seconds,
         link.getTransferredBytes() - healBytes,
+        reverseLink.getTransferredBytes() - healReverseBytes,
         maxLiveLagNanos / 1e9);
   }
 
@@ -236,6 +248,7 @@ final class CatchUpScenario {
     for (int count = 0;
         count
             < countMissedWrites()
+                + getNumber("earlier_writes")
                 + getNumber("writes_per_second") * (getNumber("timeout_seconds") + 6);
         count++) {
       Write write = workload.nextWrite();

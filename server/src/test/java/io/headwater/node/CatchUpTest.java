@@ -53,6 +53,16 @@ class CatchUpTest {
   }
 
   @Test
+  void repairOfRarelyWrittenKeysAfterAnOverflowNeedsNoSignatures() {
+    String settings = "nodes=1 partitions=1 writers=UNIFORM players=100000 cut_seconds=40";
+    Result replay = measureCatchUp(settings);
+    Result repair = measureCatchUp(settings + " queue=256KiB");
+
+    assertThat(repair.linkBytes()).isLessThan(replay.linkBytes() * 13 / 10);
+    assertThat(repair.reverseLinkBytes()).isLessThan(repair.linkBytes() / 3);
+  }
+
+  @Test
   void throttledFullsyncOfManyPartitionsDoesNotDelayNewWrites() {
     Result result = measureCatchUp("nodes=1 partitions=64 queue=256KiB background_mib=0.75");
 

@@ -9,11 +9,13 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.RepairSender.Candidate;
+import io.headwater.replication.protocol.SourceMessage.VersionRequest;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.GapTracker.ActiveRange;
 import io.headwater.replication.stream.RangePhase;
+import io.headwater.storage.MetadataRow;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
@@ -48,6 +50,13 @@ final class ChangedKeyListing {
 
   /** Candidates in key order, and whether the range has no later one. */
   record Page(List<Candidate> candidates, boolean last) {}
+
+  /** A row without its patch, so that the rows of a page fit the heap. */
+  private record ListedRow(KeyMetadata metadata, @Nullable Byte baseTag) {
+    ListedRow(MetadataRow row) {
+      this(row.metadata(), row.hasPatch() ? VersionRequest.computeBaseTag(row.baseId()) : null);
+    }
+  }
 
   private final LeaderContext context;
   private final ActiveRange range;
@@ -167,14 +176,14 @@ final class ChangedKeyListing {
     List<Key> keys = page.getKeys();
     readKeyCount += keys.size();
     List<Candidate> candidates = new ArrayList<>();
-    Iterator<@Nullable KeyMetadata> allMetadata = view.getAllMetadata(keys).iterator();
+    Iterator<@Nullable ListedRow> rows = view.mapMetadataRows(keys, ListedRow::new).iterator();
     for (Key key : keys) {
-      KeyMetadata metadata = allMetadata.next();
-      if (metadata == null) {
+      ListedRow row = rows.next();
+      if (row == null) {
         // Its tombstone has been purged.
         candidates.add(new Candidate(key, skippedThrough, 0, true));
-      } else if (metadata.version().isAfter(repairedThrough)) {
-        candidates.add(createCandidate(key, metadata));
+      } else if (row.metadata.version().isAfter(repairedThrough)) {
+        candidates.add(createCandidate(key, row.metadata, row.baseTag));
       }
       lastListedKey = key;
     }
@@ -201,7 +210,7 @@ final class ChangedKeyListing {
             scannedCount++;
             lastListedKey = key;
             if (metadata.version().isAfter(repairedThrough)) {
-              candidates.add(createCandidate(key, metadata));
+              candidates.add(createCandidate(key, metadata, null));
               keyBytes += ListingMemory.estimateHeapBytes(key);
             }
             return true;
@@ -223,8 +232,9 @@ final class ChangedKeyListing {
     return lastListedKey == null || key.compareTo(lastListedKey) > 0;
   }
 
-  private static Candidate createCandidate(Key key, KeyMetadata metadata) {
-    return new Candidate(key, metadata.version(), metadata.recordBytes(), metadata.isTombstone());
+  private static Candidate createCandidate(Key key, KeyMetadata metadata, @Nullable Byte baseTag) {
+    return new Candidate(
+        key, metadata.version(), metadata.recordBytes(), metadata.isTombstone(), baseTag);
   }
 
   /** Marks the candidates whose record at the sink is in {@code retained} as unsigned. */

@@ -144,7 +144,7 @@ public final class FullsyncReceiver {
     // repairs.
     scope.readInBackground(
         keys.size() * THROTTLED_BYTES_PER_REPAIR,
-        view -> reader.readAnswer(view, keys, request.unsignedKeys()),
+        view -> reader.readAnswer(view, keys, request),
         answer -> {
           requestedKeys.put(
               request.requestId(),

@@ -1,12 +1,13 @@
 package io.headwater.replication.fullsync;
 
+import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.runtime.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sink's records on which one requested chunk depends. The sink sends no signatures for them,
@@ -30,14 +31,14 @@ final class PinnedBases {
     RepairCache.Entry cached = cache.findEntry(key);
     return cached != null
         && cached.base() != null
-        && !cached.baseVersion().isAfter(completePosition)
-        && (cached.delta() == null || cached.version().isAfter(completePosition))
+        && !cached.held().version().isAfter(completePosition)
+        && (cached.repair() == null || cached.repair().version().isAfter(completePosition))
         && tryPinEntry(cached);
   }
 
-  /** Caches a {@code record} that the sink has sent, and pins it if the budget allows that. */
-  void addBase(Key key, Version version, byte @Nullable [] record) {
-    var entry = new RepairCache.Entry(key, version, record, Version.ZERO, null);
+  /** Caches the record or patch that the sink has sent, and pins it if the budget allows that. */
+  void addBase(Key key, SinkKeyVersion held, Statement base) {
+    var entry = new RepairCache.Entry(key, held.withoutSignatures(), base, null);
     cache.putBaseIfAbsent(entry);
     tryPinEntry(entry);
   }

@@ -14,7 +14,6 @@ import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.storage.PartitionView;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +59,10 @@ record RepairReader(
     Map<Key, @Nullable KeyState> states = new HashMap<>();
     view.loadStates(
         keys.stream().filter(key -> !hasCachedDelta(key)).toList(), states, MAX_REPAIR_BYTES);
-    Map<Key, @Nullable KeyState> retainedStates = loadRetainedStates(keys, keyVersions, states);
+    var sinkRecords = new SinkRecords(view, retained);
+    if (method != Method.WHOLE) {
+      prefetchSinkRecords(sinkRecords, keys, keyVersions, states);
+    }
     SortedMap<Integer, Statement> repairs = new TreeMap<>();
     long recordBytes = 0;
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
@@ -79,35 +81,38 @@ record RepairReader(
         recordBytes += metadata.recordBytes();
         repairs.put(
             index,
-            createStatement(key, metadata, state, held, retainedStates)
+            createStatement(key, metadata, state, held, sinkRecords)
                 .withTransactional(transactional.test(metadata)));
       }
     }
     return new Repairs(repairs, recordBytes);
   }
 
-  /** Reads the probable bases of {@code states} in parallel, since few of them are cached. */
-  private Map<Key, @Nullable KeyState> loadRetainedStates(
-      List<Key> keys, List<SinkKeyVersion> keyVersions, Map<Key, @Nullable KeyState> states) {
-    Map<Key, @Nullable KeyState> retainedStates = new HashMap<>();
-    if (retained != null && method != Method.WHOLE) {
-      List<Key> overwrittenKeys = new ArrayList<>();
-      for (int index = 0; index < keys.size(); index++) {
-        KeyState state = states.get(keys.get(index));
-        if (state != null
-            && state.record() != null
-            && !keyVersions.get(index).version().equals(Version.ZERO)) {
-          overwrittenKeys.add(keys.get(index));
-        }
+  private void prefetchSinkRecords(
+      SinkRecords sinkRecords,
+      List<Key> keys,
+      List<SinkKeyVersion> keyVersions,
+      Map<Key, @Nullable KeyState> states) {
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      KeyState state = states.get(key);
+      if (state != null && state.record() != null) {
+        RepairCache.Entry cached = findCachedEntry(key, keyVersions.get(index));
+        sinkRecords.addKey(
+            key, state.metadata(), keyVersions.get(index), cached == null ? null : cached.base());
       }
-      retained.loadStates(overwrittenKeys, retainedStates, MAX_REPAIR_BYTES);
     }
-    return retainedStates;
+    sinkRecords.prefetchRecords(MAX_REPAIR_BYTES);
   }
 
   private boolean hasCachedDelta(Key key) {
     RepairCache.Entry cached = cache.findEntry(key);
-    return cached != null && cached.delta() != null;
+    return cached != null && cached.repair() != null;
+  }
+
+  private RepairCache.@Nullable Entry findCachedEntry(Key key, SinkKeyVersion held) {
+    RepairCache.Entry cached = cache.findEntry(key);
+    return cached != null && cached.describesRecord(held) ? cached : null;
   }
 
   /** {@code state} is null if the key's record has not been read. */
@@ -116,46 +121,46 @@ record RepairReader(
       KeyMetadata metadata,
       @Nullable KeyState state,
       SinkKeyVersion held,
-      Map<Key, @Nullable KeyState> retainedStates) {
-    RepairCache.Entry cached = cache.findEntry(key);
-    if (cached != null && !cached.baseVersion().equals(held.version())) {
-      cached = null;
-    }
+      SinkRecords sinkRecords) {
+    RepairCache.Entry cached = findCachedEntry(key, held);
+    Statement repair = cached == null ? null : cached.repair();
     if (method == Method.DELTA_IF_CHANGED
-        && cached != null
-        && cached.delta() != null
-        && cached.version().equals(metadata.version())
-        && (inflatedDeltasAllowed || !InflatedDeltas.hasMarker(cached.delta()))) {
-      return createDeltaStatement(metadata, cached.delta());
+        && repair != null
+        && repair.version().equals(metadata.version())
+        && (inflatedDeltasAllowed || !InflatedDeltas.hasMarker(repair.payload()))) {
+      return repair;
     }
     byte[] record = state != null ? state.record() : view.getRecord(key);
-    byte[] sentBase = cached == null ? null : cached.base();
-    byte[] delta =
-        record == null || method == Method.WHOLE
-            ? null
-            : encodeDelta(
-                held,
-                sentBase != null
-                    ? sentBase
-                    : readRetainedRecord(key, held.version(), retainedStates),
-                record);
-    if (delta == null || delta.length >= metadata.recordBytes()) {
-      return Statements.createWhole(
-          null, metadata.version(), null, OptionalInt.of(metadata.hash().getChecksum()), record);
+    if (record != null && method != Method.WHOLE) {
+      Statement sentBase = cached == null ? null : cached.base();
+      byte[] base = sinkRecords.findRecord(key, held, sentBase);
+      byte[] delta = encodeDelta(held, base, record);
+      if (delta != null && delta.length < metadata.recordBytes()) {
+        // The base is the version that the sink reported, so the statement does not repeat it.
+        repair =
+            new Statement(
+                Statement.Kind.DELTA,
+                null,
+                metadata.version(),
+                null,
+                selectChecksum(metadata, base != null && !InflatedDeltas.hasMarker(delta)),
+                delta);
+        cache.putEntry(new RepairCache.Entry(key, held.withoutSignatures(), sentBase, repair));
+        return repair;
+      }
     }
-    cache.putEntry(new RepairCache.Entry(key, held.version(), sentBase, metadata.version(), delta));
-    return createDeltaStatement(metadata, delta);
+    return Statements.createWhole(
+        null, metadata.version(), null, selectChecksum(metadata, /* exact= */ true), record);
   }
 
-  /** A delta's base is the version that the sink reported, so the statement does not repeat it. */
-  private static Statement createDeltaStatement(KeyMetadata metadata, byte[] delta) {
-    return new Statement(
-        Statement.Kind.DELTA,
-        null,
-        metadata.version(),
-        null,
-        OptionalInt.of(metadata.hash().getChecksum()),
-        delta);
+  /**
+   * A statement is {@code exact} if its result cannot depend on a collision of signatures or on the
+   * sink's deflater. The hash of the slot group verifies it before it is published.
+   */
+  private OptionalInt selectChecksum(KeyMetadata metadata, boolean exact) {
+    return exact && method == Method.DELTA_IF_CHANGED
+        ? OptionalInt.empty()
+        : OptionalInt.of(metadata.hash().getChecksum());
   }
 
   private byte @Nullable [] encodeDelta(
@@ -174,15 +179,5 @@ record RepairReader(
     } catch (MalformedDataException unusable) {
       return null;
     }
-  }
-
-  private byte @Nullable [] readRetainedRecord(
-      Key key, Version version, Map<Key, @Nullable KeyState> retainedStates) {
-    if (retained == null || version.equals(Version.ZERO)) {
-      return null;
-    }
-    KeyState base =
-        retainedStates.containsKey(key) ? retainedStates.get(key) : retained.getState(key);
-    return base != null && base.metadata().version().equals(version) ? base.record() : null;
   }
 }

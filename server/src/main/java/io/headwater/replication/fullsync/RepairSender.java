@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +86,14 @@ final class RepairSender {
    * A key that may differ.
    *
    * @param unsigned see {@link SourceMessage.VersionRequest#unsignedKeys}
+   * @param baseTag see {@link SourceMessage.VersionRequest#baseTags}
    */
-  record Candidate(Key key, Version version, int recordBytes, boolean unsigned) {}
+  record Candidate(
+      Key key, Version version, int recordBytes, boolean unsigned, @Nullable Byte baseTag) {
+    Candidate(Key key, Version version, int recordBytes, boolean unsigned) {
+      this(key, version, recordBytes, unsigned, null);
+    }
+  }
 
   /** Candidates of {@code range}, and the action to run once their repairs are sent. */
   private record Chunk(
@@ -248,10 +255,7 @@ final class RepairSender {
       request.excessBytes += Math.max(0, excessBytes);
       return keyVersions;
     }
-    byte[] noSignatures = SinkMessage.SinkKeyVersion.NOTHING.signatures();
-    return keyVersions.stream()
-        .map(held -> new SinkMessage.SinkKeyVersion(held.version(), noSignatures))
-        .toList();
+    return keyVersions.stream().map(SinkMessage.SinkKeyVersion::withoutSignatures).toList();
   }
 
   private static void addSinkRecord(
@@ -262,9 +266,7 @@ final class RepairSender {
       throw new MalformedDataException("VersionReply has a record for index=" + index);
     }
     request.bases.addBase(
-        chunk.candidates.get((int) index).key,
-        reply.keyVersions().get((int) index).version(),
-        Statements.getWholeRecord(record));
+        chunk.candidates.get((int) index).key, reply.keyVersions().get((int) index), record);
   }
 
   void advanceRepairs() {
@@ -315,6 +317,7 @@ final class RepairSender {
       return;
     }
     BitSet unsignedKeys = new BitSet();
+    SortedMap<Integer, Byte> baseTags = new TreeMap<>();
     for (int index = 0; index < chunk.candidates.size(); index++) {
       Candidate candidate = chunk.candidates.get(index);
       unsignedKeys.set(
@@ -323,12 +326,15 @@ final class RepairSender {
               || (chunk.method == Method.DELTA_IF_CHANGED
                   && request.bases.tryPinCachedBase(
                       candidate.key, chunk.range.getCompletePosition())));
+      if (!unsignedKeys.get(index) && candidate.baseTag != null) {
+        baseTags.put(index, candidate.baseTag);
+      }
     }
     int replyCreditBytes = (int) (REPLY_SHARE * uncreditedLinkBytes);
     uncreditedLinkBytes = 0;
     requests.countPacket(
         window.sendPacket(
-            new SourceMessage.VersionRequest(request.id, unsignedKeys, replyCreditBytes),
+            new SourceMessage.VersionRequest(request.id, unsignedKeys, baseTags, replyCreditBytes),
             Statements.createNames(getKeys(chunk)),
             SiteLink.Traffic.REPAIR),
         0);

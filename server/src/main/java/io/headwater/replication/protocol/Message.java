@@ -65,9 +65,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
       case SKIP -> new SourceMessage.Skip(Version.readFrom(reader));
       case CHECK -> SourceMessage.Check.readFrom(reader);
       case SKETCH -> SourceMessage.Sketch.readFrom(reader);
-      case VERSION_REQUEST ->
-          new SourceMessage.VersionRequest(
-              reader.readVarint(), reader.readBitSet(), reader.readVarintAsInt());
+      case VERSION_REQUEST -> SourceMessage.VersionRequest.readFrom(reader);
       case REPAIR -> new SourceMessage.Repair(reader.readVarint(), reader.readBitSet());
       case RESTORE_REPLY ->
           new SourceMessage.RestoreReply(

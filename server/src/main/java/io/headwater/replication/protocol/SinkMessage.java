@@ -253,16 +253,21 @@ public sealed interface SinkMessage extends Message {
    * What a sink holds for one key.
    *
    * @param version that of its record or tombstone; {@link Version#ZERO} if it has neither
+   * @param checksum that of its hash. A delta against a record that matches it needs no checksum.
    * @param signatures the block signatures of its record; empty if they are not worth sending
    */
-  record SinkKeyVersion(Version version, byte[] signatures) {
-    public static final SinkKeyVersion NOTHING = new SinkKeyVersion(Version.ZERO, new byte[0]);
+  record SinkKeyVersion(Version version, int checksum, byte[] signatures) {
+    public static final SinkKeyVersion NOTHING = new SinkKeyVersion(Version.ZERO, 0, new byte[0]);
+
+    public SinkKeyVersion withoutSignatures() {
+      return new SinkKeyVersion(version, checksum, NOTHING.signatures);
+    }
   }
 
   /**
-   * Answers a {@code VersionRequest}, in the order of its keys. The statements are the records that
-   * replace signatures, each with its key's index as its sequence. Versions in {@code commonEpoch}
-   * are shorter.
+   * Answers a {@code VersionRequest}, in the order of its keys. The statements replace signatures,
+   * and each has its key's index as its sequence. A {@code PUT} is the sink's record, and a {@code
+   * DELTA} its patch. Versions in {@code commonEpoch} are shorter.
    */
   record VersionReply(long requestId, long commonEpoch, List<SinkKeyVersion> keyVersions)
       implements SinkMessage {
@@ -276,7 +281,9 @@ public sealed interface SinkMessage extends Message {
               input ->
                   input.readBoolean()
                       ? new SinkKeyVersion(
-                          Version.readRelative(input, epoch), input.readSizedBytes())
+                          Version.readRelative(input, epoch),
+                          input.readInt(),
+                          input.readSizedBytes())
                       : SinkKeyVersion.NOTHING));
     }
 
@@ -293,7 +300,7 @@ public sealed interface SinkMessage extends Message {
 
     private void writeKeyVersion(SinkKeyVersion keyVersion, ByteWriter writer) {
       keyVersion.version.writeRelative(writer, commonEpoch);
-      writer.writeSizedBytes(keyVersion.signatures);
+      writer.writeInt(keyVersion.checksum).writeSizedBytes(keyVersion.signatures);
     }
   }
 

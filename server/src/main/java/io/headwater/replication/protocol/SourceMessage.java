@@ -9,6 +9,8 @@ import io.headwater.record.Version;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the source's leader of a partition sends to a sink's leader. */
@@ -221,18 +223,35 @@ public sealed interface SourceMessage extends Message {
    *
    * @param unsignedKeys the indexes of the keys that need no signatures if the sink's record is
    *     from its complete position, because the source still has that record or has deleted the key
+   * @param baseTags by the index of a key that the source stores as a patch: {@link
+   *     #computeBaseTag} of its base record. A sink with that base sends its own patch.
    * @param replyCreditBytes link bytes that the sink may add to its replies by sending records
    *     instead of signatures
    */
-  record VersionRequest(long requestId, BitSet unsignedKeys, int replyCreditBytes)
+  record VersionRequest(
+      long requestId, BitSet unsignedKeys, SortedMap<Integer, Byte> baseTags, int replyCreditBytes)
       implements SourceMessage {
+    /** A wrong match, one in 256, costs the whole record. */
+    public static byte computeBaseTag(int baseId) {
+      return (byte) baseId;
+    }
+
+    static VersionRequest readFrom(ByteReader reader) {
+      long requestId = reader.readVarint();
+      BitSet unsignedKeys = reader.readBitSet();
+      SortedMap<Integer, Byte> baseTags = new TreeMap<>();
+      reader.readBitSet().stream().forEach(index -> baseTags.put(index, (byte) reader.readByte()));
+      return new VersionRequest(requestId, unsignedKeys, baseTags, reader.readVarintAsInt());
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer
-          .writeEnum(Type.VERSION_REQUEST)
-          .writeVarint(requestId)
-          .writeBitSet(unsignedKeys)
-          .writeVarint(replyCreditBytes);
+      BitSet taggedKeys = new BitSet();
+      baseTags.keySet().forEach(taggedKeys::set);
+      writer.writeEnum(Type.VERSION_REQUEST).writeVarint(requestId).writeBitSet(unsignedKeys);
+      writer.writeBitSet(taggedKeys);
+      baseTags.values().forEach(tag -> writer.writeByte(tag));
+      writer.writeVarint(replyCreditBytes);
     }
   }
 

@@ -1,8 +1,10 @@
 package io.headwater.replication.state;
 
+import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.LruCache;
-import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,25 +14,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RepairCache {
   /** The heap that an entry takes beside its key, record and delta. */
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int ENTRY_OVERHEAD_BYTES = 448;
 
   /**
-   * What is known about a sink's record of {@code key}.
+   * What is known about the record of {@code key} that a sink holds.
    *
-   * @param base that record, if a sink has sent it
-   * @param delta turns it into the record at {@code version}, if a repair has been sent
+   * @param held identifies that record, and has no signatures
+   * @param base that record or its patch, if a sink has sent one: see {@link
+   *     SinkMessage.VersionReply}
+   * @param repair the delta from that record, if one has been sent
    */
   public record Entry(
-      Key key,
-      Version baseVersion,
-      byte @Nullable [] base,
-      Version version,
-      byte @Nullable [] delta) {
+      Key key, SinkKeyVersion held, @Nullable Statement base, @Nullable Statement repair) {
+    public boolean describesRecord(SinkKeyVersion other) {
+      return held.version().equals(other.version()) && held.checksum() == other.checksum();
+    }
+
     public long computeBytes() {
       return (long) ENTRY_OVERHEAD_BYTES
           + key.getBytes().length
-          + (base == null ? 0 : base.length)
-          + (delta == null ? 0 : delta.length);
+          + (base == null ? 0 : base.payload().length)
+          + (repair == null ? 0 : repair.payload().length);
     }
   }
 
@@ -47,7 +51,7 @@ public final class RepairCache {
   /** Keeps an entry that has the base of {@code entry}, because it may also have a delta. */
   public void putBaseIfAbsent(Entry entry) {
     Entry cached = findEntry(entry.key);
-    if (cached == null || cached.base == null || !cached.baseVersion.equals(entry.baseVersion)) {
+    if (cached == null || cached.base == null || !cached.describesRecord(entry.held)) {
       putEntry(entry);
     }
   }

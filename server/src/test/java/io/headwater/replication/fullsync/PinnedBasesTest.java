@@ -2,10 +2,14 @@ package io.headwater.replication.fullsync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
+import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.runtime.HeapBudget;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 class PinnedBasesTest {
@@ -15,6 +19,9 @@ class PinnedBasesTest {
   private static final int CAPACITY_BYTES = 2 * RECORD_BYTES;
 
   private static final Version VERSION = new Version(1, 1);
+  private static final SinkKeyVersion HELD = new SinkKeyVersion(VERSION, 1, new byte[0]);
+  private static final Statement BASE =
+      Statements.createWhole(null, VERSION, null, OptionalInt.empty(), new byte[RECORD_BYTES]);
   private static final Key KEY = new Key(new byte[] {1});
   private static final Key OTHER_KEY = new Key(new byte[] {2});
 
@@ -25,18 +32,18 @@ class PinnedBasesTest {
 
   @Test
   void restoresABaseThatWasEvictedBeforeItsChunkIsRead() {
-    firstChunk.addBase(KEY, VERSION, new byte[RECORD_BYTES]);
-    secondChunk.addBase(OTHER_KEY, VERSION, new byte[RECORD_BYTES]);
+    firstChunk.addBase(KEY, HELD, BASE);
+    secondChunk.addBase(OTHER_KEY, HELD, BASE);
     assertThat(cache.findEntry(KEY)).isNull();
 
     firstChunk.releaseBases();
 
-    assertThat(cache.findEntry(KEY).base()).hasSize(RECORD_BYTES);
+    assertThat(cache.findEntry(KEY).base()).isSameAs(BASE);
   }
 
   @Test
   void reliesOnACachedBaseOnlyWithinTheBudget() {
-    firstChunk.addBase(KEY, VERSION, new byte[RECORD_BYTES]);
+    firstChunk.addBase(KEY, HELD, BASE);
     assertThat(secondChunk.tryPinCachedBase(KEY, VERSION)).isFalse();
 
     firstChunk.releaseBases();

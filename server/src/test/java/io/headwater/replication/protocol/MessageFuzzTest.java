@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.record.LeafRange;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class MessageFuzzTest {
@@ -19,6 +22,8 @@ class MessageFuzzTest {
               return new ByteReader(encoded).readEnum(Message.Type.values());
             },
             new byte[64],
+            new SourceMessage.VersionRequest(1, new BitSet(), new TreeMap<>(Map.of(2, (byte) 7)), 9)
+                .encodeMessage(),
             new SourceMessage.Sketch(1, new SketchRange(LeafRange.ALL), new byte[40], 3, 4096)
                 .encodeMessage());
 
