@@ -32,6 +32,13 @@ public final class DelayWindow {
   private static final double IDLE_BYTES = 32 << 10;
 
   private static final double IDLE_DECAY_NANOS = 2e9;
+
+  /**
+   * On a full link, a sample with fewer bytes in flight comes from an earlier, smaller window. The
+   * current one may exceed the result by only this factor, or it would oscillate.
+   */
+  private static final double MAX_CONGESTED_EXCESS = 1.15;
+
   private static final double MIN_TARGET_NANOS = 30e6;
   private static final double MAX_TARGET_NANOS = 300e6;
   private static final double MIN_TARGET_BYTES_PER_SECOND = 128e6;
@@ -409,15 +416,18 @@ public final class DelayWindow {
             MAX_GROWTH_FACTOR);
     double correctionNanos = computeCorrection(elapsedNanos);
     double factor =
-        queueDelayNanos < targetNanos / 4
+        queueDelayNanos < targetNanos / 8
             ? growthFactor
             : Math.min(growthFactor, 1 + correctionNanos / intervalRoundTripNanos);
     double desiredBytes = intervalMaxInFlightBytes * factor;
     if (factor > 1 && desiredBytes < windowBytes) {
       // The sender did not fill the window.
       double decayedBytes = windowBytes / (1 + elapsedNanos / IDLE_DECAY_NANOS);
-      desiredBytes =
-          Math.max(desiredBytes, Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES)));
+      double keptBytes = Math.max(decayedBytes, Math.min(windowBytes, IDLE_BYTES));
+      if (isCongested() && intervalMaxInFlightBytes >= windowBytes / 4) {
+        keptBytes = Math.min(keptBytes, MAX_CONGESTED_EXCESS * desiredBytes);
+      }
+      desiredBytes = Math.max(desiredBytes, keptBytes);
     } else if (intervalMaxInFlightBytes < windowBytes / 4) {
       // The delay is not this sender's, and may be a stall that has ended.
       desiredBytes = Math.max(desiredBytes, windowBytes / 2);
