@@ -1,7 +1,6 @@
 package io.headwater.runtime;
 
 import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
-import java.util.Arrays;
 
 /**
  * A byte rate limit that takes idle resources and yields to foreground requests
@@ -27,9 +26,6 @@ final class AdaptiveRateLimiter {
   /** On saturated resources, a catch-up keeps only this share of the minimum rate. */
   private static final double SATURATED_SHARE = 0.125;
 
-  /** The baseline is the upper quartile of the samples of one minute. */
-  private static final int BASELINE_SAMPLE_COUNT = 120;
-
   private static final double MAX_LATENCY_PER_BASELINE = 1.5;
 
   /** Background work counts as idle below this share of the minimum rate. */
@@ -47,7 +43,7 @@ final class AdaptiveRateLimiter {
    */
   private static final int SLOW_START_SAMPLE_COUNT = 40;
 
-  private final long[] baselineSamples = new long[BASELINE_SAMPLE_COUNT];
+  private final LatencyBaseline baseline = new LatencyBaseline();
   private final Limits limits;
   private final Clock clock;
   private double bytesPerSecond;
@@ -57,9 +53,8 @@ final class AdaptiveRateLimiter {
   private long periodBytes;
   private long periodCount;
   private long latencyNanos;
-  private int baselineIndex;
-  private long baselineNanos;
   private int busySampleCount;
+  private boolean catchingUp;
   private boolean overloaded;
   private boolean followerOverloaded;
 
@@ -103,6 +98,7 @@ final class AdaptiveRateLimiter {
   synchronized void chargeBytes(long byteCount, boolean catchUp) {
     double rate = catchUp ? bytesPerSecond : Math.max(bytesPerSecond, getMinBytesPerSecond());
     periodBytes += byteCount;
+    catchingUp = byteCount > 0 ? catchUp : catchingUp;
     nextStartNanos =
         Math.max(nextStartNanos, clock.getNanoTime() - MAX_BURST_NANOS)
             + (long) (byteCount * 1e9 / rate);
@@ -124,9 +120,15 @@ final class AdaptiveRateLimiter {
     double periodRate = periodBytes * 1e9 / Math.max(1, nowNanos - periodStartNanos);
     measuredBytesPerSecond += (periodRate - measuredBytesPerSecond) / 3;
     latencyNanos = periodLatencyNanos;
+    boolean probing = baseline.isProbing();
+    long previousBaselineNanos = baseline.getNanos();
+    baseline.recordPeriod(latencyNanos);
     overloaded = saturated && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos();
-    if (isWorking()) {
+    if (!probing && isWorking()) {
       adjustRate(saturated || followerOverloaded, Math.max(periodRate, measuredBytesPerSecond));
+    } else if (baseline.getNanos() > MAX_LATENCY_PER_BASELINE * previousBaselineNanos) {
+      // The probe has shown that the work did not cause the slow requests.
+      bytesPerSecond = getMinBytesPerSecond();
     }
     if (++periodCount % PERIODS_PER_BASELINE_SAMPLE == 0) {
       sampleBaseline();
@@ -142,7 +144,8 @@ final class AdaptiveRateLimiter {
 
   private double getSlowNanos() {
     return Math.max(
-        (double) limits.targetReadLatency().toNanos(), MAX_LATENCY_PER_BASELINE * baselineNanos);
+        (double) limits.targetReadLatency().toNanos(),
+        MAX_LATENCY_PER_BASELINE * baseline.getNanos());
   }
 
   private double getMinBytesPerSecond() {
@@ -160,27 +163,28 @@ final class AdaptiveRateLimiter {
     double rate =
         factor * (factor < 1 ? Math.min(bytesPerSecond, usedBytesPerSecond) : bytesPerSecond);
     // A jump back to the minimum would saturate the node again.
+    double lowestRate = SATURATED_SHARE * (double) limits.minBytesPerSecond();
+    if (catchingUp && bytesPerSecond <= lowestRate && saturated && latencyNanos > getSlowNanos()) {
+      baseline.startProbe();
+    }
     double minRate =
         saturated
-            ? SATURATED_SHARE * (double) limits.minBytesPerSecond()
+            ? lowestRate
             : Math.min(getMinBytesPerSecond(), IDLE_FACTORS.slow * bytesPerSecond);
     bytesPerSecond = Math.clamp(rate, minRate, (double) limits.maxBytesPerSecond());
   }
 
-  /** A busy period can only lower the baseline. */
   private void sampleBaseline() {
     boolean idle =
         getDelayNanos() <= 0
             && measuredBytesPerSecond
                 < IDLE_SHARE * Math.min(getMinBytesPerSecond(), bytesPerSecond);
-    baselineSamples[baselineIndex] = idle ? latencyNanos : Math.min(latencyNanos, baselineNanos);
-    baselineIndex = (baselineIndex + 1) % BASELINE_SAMPLE_COUNT;
+    baseline.addSample(latencyNanos, idle);
     busySampleCount = Math.clamp(busySampleCount + (idle ? -1L : 1L), 0, SLOW_START_SAMPLE_COUNT);
     if (busySampleCount == 0) {
+      baseline.resetProbes();
       bytesPerSecond =
           latencyNanos > 0 ? getMinBytesPerSecond() : (double) limits.maxBytesPerSecond();
     }
-    baselineNanos =
-        Arrays.stream(baselineSamples).sorted().toArray()[BASELINE_SAMPLE_COUNT * 3 / 4];
   }
 }

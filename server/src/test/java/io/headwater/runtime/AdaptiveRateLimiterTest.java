@@ -7,10 +7,13 @@ import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class AdaptiveRateLimiterTest {
   private static final Limits LIMITS = new Limits(16 << 20, 1 << 30, Duration.ofMillis(4));
+  private static final int LINK_RATE = 12 << 20;
 
   private final Simulator simulator = new Simulator(1);
   private final AdaptiveRateLimiter limiter =
@@ -85,6 +88,35 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void catchUpContinuesIfRequestsStaySlowAtItsLowestRate() {
+    runSeconds(60, 2, false);
+    saturated = true;
+
+    assertThat(measureMeanRate(120, _ -> 30)).isGreaterThan(0.85 * LINK_RATE);
+  }
+
+  @Test
+  void latencySpikesThatAreIndependentOfTheRateDoNotStopACatchUp() {
+    var random = new SplittableRandom(1);
+    saturated = true;
+    runSeconds(60, 10, false);
+
+    assertThat(measureMeanRate(120, _ -> random.nextInt(4) == 0 ? 40 : 10))
+        .isGreaterThan(0.7 * LINK_RATE);
+  }
+
+  @Test
+  void catchUpYieldsAgainOnceItIsTheOnlyCauseOfSlowRequests() {
+    runSeconds(60, 2, false);
+    saturated = true;
+    measureMeanRate(5, _ -> 30);
+    IntUnaryOperator latencyByRate = rate -> rate > LINK_RATE / 2 ? 30 : 2;
+    measureMeanRate(10, latencyByRate);
+
+    assertThat(measureMeanRate(60, latencyByRate)).isLessThan(LINK_RATE / 2.0);
+  }
+
+  @Test
   void fastRequestsKeepTheRateOnSaturatedResources() {
     saturated = true;
     runSeconds(60, 2, false);
@@ -125,13 +157,26 @@ class AdaptiveRateLimiterTest {
   @Test
   void otherWorkKeepsTheMinimumRateOnSaturatedResources() {
     runSeconds(60, 2, false);
-    saturated = true;
     runSeconds(30, 20, true);
+    saturated = true;
+    runSeconds(1, 20, true);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
     simulator.runFor(Duration.ofSeconds(1));
 
     limiter.chargeBytes(LIMITS.minBytesPerSecond(), /* catchUp= */ false);
 
     assertThat(limiter.getDelayNanos()).isCloseTo(1_000_000_000, withinPercentage(2));
+  }
+
+  /** Runs work that the link limits to {@link #LINK_RATE}, and returns its mean rate. */
+  private double measureMeanRate(int seconds, IntUnaryOperator latencyMillisByRate) {
+    long byteCount = 0;
+    for (int period = 0; period < 10 * seconds; period++) {
+      int rate = (int) Math.min(LINK_RATE, limiter.getBytesPerSecond());
+      runPeriod(latencyMillisByRate.applyAsInt(rate), rate / 10);
+      byteCount += rate / 10;
+    }
+    return (double) byteCount / seconds;
   }
 
   private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {
