@@ -28,6 +28,12 @@ final class AdaptiveRateLimiter {
 
   private static final double MAX_LATENCY_PER_BASELINE = 1.5;
 
+  /**
+   * A node whose baseline exceeds this multiple of the target is slow for another reason, such as
+   * steal time. Like any slow minority, it must not delay the other nodes of its site.
+   */
+  private static final int MAX_HEALTHY_MULTIPLE = 3;
+
   /** Background work counts as idle below this share of the minimum rate. */
   private static final double IDLE_SHARE = 0.25;
 
@@ -123,7 +129,10 @@ final class AdaptiveRateLimiter {
     boolean probing = baseline.isProbing();
     long previousBaselineNanos = baseline.getNanos();
     baseline.recordPeriod(latencyNanos);
-    overloaded = saturated && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos();
+    overloaded =
+        saturated
+            && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
+            && baseline.getNanos() <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
     if (!probing && isWorking()) {
       adjustRate(saturated || followerOverloaded, Math.max(periodRate, measuredBytesPerSecond));
     } else if (baseline.getNanos() > MAX_LATENCY_PER_BASELINE * previousBaselineNanos) {

@@ -27,7 +27,10 @@ public interface BackgroundExecutor {
     submit(task);
   }
 
-  /** Returns whether this node's requests are very slow while its CPUs or disk are saturated. */
+  /**
+   * Returns whether this node's requests are very slow while its CPUs or disk are saturated, and
+   * would be fast without background work.
+   */
   default boolean isOverloaded() {
     return false;
   }

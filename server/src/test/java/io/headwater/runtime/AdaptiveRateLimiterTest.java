@@ -141,6 +141,16 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void nodeThatIsSlowWithoutBackgroundWorkReportsNoOverload() {
+    saturated = true;
+    runSeconds(60, 50, false);
+
+    runPeriod(500, 4_000_000);
+
+    assertThat(limiter.isOverloaded()).isFalse();
+  }
+
+  @Test
   void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
     runSeconds(60, 0, false);
     for (int period = 0; period < 20; period++) {
