@@ -73,7 +73,7 @@ public final class EditReader {
     type = spliceBit;
     copyLength = header >>> EditWriter.TYPE_BITS;
     literalLength = length;
-    operand = length + ((((zigzagSkip >>> 1) ^ -(zigzagSkip & 1)) - length) & -spliceBit);
+    operand = (long) length + ((((zigzagSkip >>> 1) ^ -(zigzagSkip & 1)) - length) & -spliceBit);
     literalOffset = reader.skipBytes(fieldBytes + length) + fieldBytes;
     return true;
   }
