@@ -28,9 +28,9 @@ final class HostContext {
    * After {@link #IDLE_NANOS} without a transfer, its rate starts here and doubles up to the limit,
    * so that both ends compile its code without delaying reads (journal/membership.md).
    */
-  private static final double INITIAL_BYTES_PER_SECOND = 4 << 20;
+  private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
 
-  private static final double DOUBLING_NANOS = 3e9;
+  private static final double DOUBLING_NANOS = 1e9;
   private static final long IDLE_NANOS = 10_000_000_000L;
 
   /** Lets the time in which a chunk is read count toward its delay. */
