@@ -43,6 +43,11 @@ record StoreSnapshotReader(Export export, Consumer<String> damageListener)
   }
 
   @Override
+  public boolean isCopyingFiles() {
+    return export.exporter().isCopyingFiles();
+  }
+
+  @Override
   public byte @Nullable [] readChunk() {
     try {
       return export.exporter().readChunk();

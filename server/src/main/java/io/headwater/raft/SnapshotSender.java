@@ -22,6 +22,12 @@ final class SnapshotSender {
   /** The number of chunks that may be sent but not installed. */
   private static final int WINDOW_CHUNKS = 4;
 
+  /**
+   * The background limit is in bytes of scans, each of which takes over four times the CPU time of
+   * a copied one (journal/replica-transfer.md).
+   */
+  private static final int FILE_COST_DIVISOR = 4;
+
   final int followerNodeId;
   private final GroupReplica replica;
   private final HostContext context;
@@ -156,9 +162,10 @@ final class SnapshotSender {
             if (firstChunk) {
               source.resumeFrom(token);
             }
+            int divisor = source.isCopyingFiles() ? FILE_COST_DIVISOR : 1;
             byte[] data = source.readChunk();
             context.scheduler.execute(() -> sendChunk(data));
-            return data == null ? 0 : data.length;
+            return data == null ? 0 : Math.ceilDiv(data.length, divisor);
           } catch (RuntimeException exception) {
             context.scheduler.execute(() -> handleReadFailure(exception));
             return 0;

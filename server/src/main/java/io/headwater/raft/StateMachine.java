@@ -33,6 +33,11 @@ public interface StateMachine {
      */
     default void resumeFrom(byte[] resumeToken) {}
 
+    /** Returns whether the next chunk is a part of a file, which needs no decoding. */
+    default boolean isCopyingFiles() {
+      return false;
+    }
+
     /** Returns the next chunk, of about 1 MiB, or null after the last. */
     byte @Nullable [] readChunk();
 

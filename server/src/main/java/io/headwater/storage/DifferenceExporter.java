@@ -93,6 +93,11 @@ final class DifferenceExporter implements DatabaseExporter {
   }
 
   @Override
+  public boolean isCopyingFiles() {
+    return rows == null;
+  }
+
+  @Override
   public Engine.Snapshot openRows() {
     return files.openRows();
   }

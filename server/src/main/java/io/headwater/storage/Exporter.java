@@ -21,6 +21,11 @@ public interface Exporter extends AutoCloseable {
    */
   byte @Nullable [] readChunk();
 
+  /** Returns whether the next chunk is a part of a file, which needs no decoding. */
+  default boolean isCopyingFiles() {
+    return true;
+  }
+
   @Override
   void close();
 }
