@@ -1,0 +1,46 @@
+# A slow node gives up its leaders
+
+## Problem
+
+A node with slow reads or stolen CPUs kept its leaders, set the site's p99, and logged nothing. On rented machines of 8 cores, one node lost 3.5 to 4 cores
+to its host for 3 minutes: its read p99 was 200 to 480 ms beside 10 to 30 at its peers, and the site's write rate halved. Steal came and went within minutes, often on two or three nodes of five.
+
+## What to measure
+
+Only the chosen options were built.
+
+| Signal | Verdict |
+|---|---|
+| The latency of clients' requests | Catches everything, but depends on the workload: a partition with slow commands would degrade each node that leads it, in turn. A node without leaders has no signal. |
+| The store's own reads | A node without leaders reads nothing, and would look recovered. |
+| **Probes** | Timers on the threads, a task in the read pool, a direct read of a random table block, and round trips to four peers. They mean the same on every node, with or without leaders. |
+| **Steal time** | Added after the run above, because nothing showed that the probes would reach five times those of peers that are stolen from too. |
+
+The statistic is the mean of 2 s, corrected for the probes that a stall kept from starting. A maximum would follow the collector's pauses, and a median misses periodic stalls.
+The round trip is that of a majority, so one slow peer does not count against a fast node. With a single peer it is ignored.
+
+The threshold for steal comes from 259 samples of 15 loaded nodes. The first guess, 20%, would have moved leaders for nothing.
+
+| Stolen share of the CPUs' time, % | 0 to 15 | 15 to 30 | 30 to 35 | 35 to 70 |
+|---|--:|--:|--:|--:|
+| Median read p99 of each 5% step, ms | 12 to 16 | 15 to 21 | 26 | 87 to 272 |
+
+## What to do
+
+A yes-or-no rule flaps on a machine of half the speed: it is slow with a full share and fast with none. So a node has a weight, which falls by 0.5 and rises by 0.25, with a backoff
+after each rise that fails. In `SlowNodeDetectorTest`, a node that can carry 0.6 spends under 1/30 of an hour above 0.5. The weight is an input of the [leader plan](load-balance.md), which also spreads the shed load.
+
+A follower costs about half of a leader's CPU time, so a replica set may shed at most 40% of its weight. Two mistakes, both found by `SlowNodeTest`:
+
+- Three stolen nodes each saw room for one more step, took it in the same second, and left all leaders to two nodes. A node now assumes that peers with its weight take the same step.
+- When all nodes slowed down together, each compared its last sample with its peers' means of 10 s, and was degraded. Its own mean must now exceed theirs too.
+
+## Results
+
+RESULTS
+
+## Not done
+
+- A slow node still receives the other site's frames as a gateway, and still lags as a follower.
+- Packet loss is seen only if it raises the mean round trip of the control connection above 5 ms.
+- A client event loop is not probed.
