@@ -15,6 +15,7 @@ Only the chosen options were built.
 | The store's own reads | A node without leaders reads nothing, and would look recovered. |
 | **Probes** | Timers on the threads, a task in the read pool, a direct read of a random table block, and round trips to four peers. They mean the same on every node, with or without leaders. |
 | **Steal time** | Added after the run above, because nothing showed that the probes would reach five times those of peers that are stolen from too. |
+| **Compaction pressure** | Added after a node had kept its leaders for 15 minutes at a pressure of 1.1 to 1.9, beside a peer at 0.3. Its read p99 was 90 to 560 ms, and it read twice as many blocks. |
 
 The statistic is the mean of 2 s, corrected for the probes that a stall kept from starting. A maximum would follow the collector's pauses, and a median misses periodic stalls.
 The round trip is that of a majority, so one slow peer does not count against a fast node. With a single peer it is ignored.

@@ -21,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -249,12 +250,12 @@ final class MetricsExporter {
   private static void addHealth(Samples samples, Labels labels, NodeHealth health) {
     samples.addGauge(
         "node_leader_weight", "Below 1 while the node is degraded", labels, health.leaderWeight());
-    for (Resource resource : Resource.values()) {
+    for (Resource resource : EnumSet.complementOf(EnumSet.of(Resource.COMPACTION))) {
       samples.addGauge(
           "node_delay_seconds",
           "Mean delay of a probe in the last 10 s",
           labels.add("resource", resource.getLabel()),
-          health.getDelaySeconds(resource));
+          health.getDelay(resource));
     }
   }
 

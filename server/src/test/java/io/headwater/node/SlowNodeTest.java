@@ -146,7 +146,9 @@ class SlowNodeTest {
         host.stealShare = 0.45;
         deployment.simulator.schedule(FAULT_DURATION, () -> host.stealShare = 0);
       }
-      case DISK_READ, DISK_SYNC ->
+      case COMPACTION, DISK_SYNC ->
+          throw new IllegalArgumentException("not simulated: " + resource);
+      case DISK_READ ->
           host.process.probeSlowDisk(host.diskReadDelays, Duration.ofMillis(50), FAULT_DURATION);
       case CPU -> {
         for (long millis = 0; millis < FAULT_DURATION.toMillis(); millis += 250) {

@@ -65,7 +65,7 @@ public final class NodeMonitor {
     List<Measurements> peers =
         listPeers().stream()
             .map(directory::getMeasurements)
-            .filter(peer -> !peer.health().delaySeconds().isEmpty())
+            .filter(peer -> !peer.health().delays().isEmpty())
             .toList();
     LocalNode.Delays delays = node.pollDelays();
     boolean busy = replaying || isBusierThanPeers(peers);
@@ -73,6 +73,8 @@ public final class NodeMonitor {
         Map.of(
             Resource.CPU_STEAL,
             delays.stealShare(),
+            Resource.COMPACTION,
+            node.getStoreStatus().compactionPressure(),
             Resource.DISK_READ,
             Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
             Resource.CPU,
@@ -136,9 +138,9 @@ public final class NodeMonitor {
     Resource cause = health.slowResource();
     if (health.leaderWeight() < previousWeight && cause != null) {
       LOGGER.warn(
-          "this node is degraded: its mean {} delay of {} ms is far above its peers'; leader_weight={}",
+          "this node is degraded: its {} delay of {} is far above its peers'; leader_weight={}",
           cause.getLabel(),
-          Math.round(1000 * health.getDelaySeconds(cause)),
+          Math.round(1000 * health.getDelay(cause)) / 1000.0,
           health.leaderWeight());
     } else if (health.leaderWeight() > previousWeight) {
       LOGGER.info("this node is as fast as its peers; leader_weight={}", health.leaderWeight());

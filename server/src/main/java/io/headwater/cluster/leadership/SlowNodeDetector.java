@@ -18,13 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class SlowNodeDetector {
   static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);
 
-  /**
-   * A resource is slow above {@code minSeconds}, and above {@code ratio} times the peers' median.
-   */
-  private record Threshold(double minSeconds, double ratio) {
+  /** A resource is slow above {@code minDelay}, and above {@code ratio} times the peers' median. */
+  private record Threshold(double minDelay, double ratio) {
     static Threshold selectThreshold(Resource resource) {
       return switch (resource) {
         case CPU_STEAL -> new Threshold(0.3, 1.5);
+        case COMPACTION -> new Threshold(0.9, 1.5);
         case DISK_READ, CPU, NETWORK -> new Threshold(0.005, 5);
         // A majority hides the syncs of one node.
         case DISK_SYNC -> new Threshold(0.05, 5);
@@ -73,18 +72,18 @@ final class SlowNodeDetector {
   /**
    * Call this once per {@link #SAMPLE_PERIOD}.
    *
-   * @param delaySeconds the mean delays of that period, for every resource
+   * @param delays the mean delays of that period, for every resource
    * @param peers the other nodes to compare with; without any, the node counts as fast
    */
-  void addSample(Map<Resource, Double> delaySeconds, List<NodeHealth> peers) {
-    appendToWindow(samples, delaySeconds);
-    Resource slowResource = findSlowResource(delaySeconds, peers);
+  void addSample(Map<Resource, Double> delays, List<NodeHealth> peers) {
+    appendToWindow(samples, delays);
+    Resource slowResource = findSlowResource(delays, peers);
     appendToWindow(verdicts, slowResource != null);
     fastSampleCount = slowResource == null ? fastSampleCount + 1 : 0;
     double weight = health.leaderWeight();
     Resource cause = health.slowResource();
     if (slowResource != null && isDecreaseDue()) {
-      weight = computeLowerWeight(slowResource, getDelay(delaySeconds, slowResource), peers);
+      weight = computeLowerWeight(slowResource, getDelay(delays, slowResource), peers);
     } else if (health.isDegraded() && fastSampleCount >= computeRequiredFastCount()) {
       weight += WEIGHT_STEP;
       recentlyIncreased = true;
@@ -121,9 +120,9 @@ final class SlowNodeDetector {
   }
 
   /** Returns the current weight if the peers can take no more. */
-  private double computeLowerWeight(Resource resource, double seconds, List<NodeHealth> peers) {
+  private double computeLowerWeight(Resource resource, double delay, List<NodeHealth> peers) {
     if (!isCpu(resource)
-        && seconds >= SEVERE_MULTIPLE * Threshold.selectThreshold(resource).minSeconds()) {
+        && delay >= SEVERE_MULTIPLE * Threshold.selectThreshold(resource).minDelay()) {
       return 0;
     }
     double weight = Math.max(0, health.leaderWeight() - (recentlyIncreased ? 1 : 2) * WEIGHT_STEP);
@@ -139,21 +138,21 @@ final class SlowNodeDetector {
   }
 
   private @Nullable Resource findSlowResource(
-      Map<Resource, Double> delaySeconds, List<NodeHealth> peers) {
+      Map<Resource, Double> delays, List<NodeHealth> peers) {
     if (peers.isEmpty()) {
       return null;
     }
     for (Resource resource : Resource.values()) {
-      double[] peerSeconds =
+      double[] peerDelays =
           peers.stream().mapToDouble(peer -> getBaseline(peer, resource)).sorted().toArray();
       // Hosts often steal from half of the peers at once, so the lower median applies to that.
       double median =
-          peerSeconds[(peerSeconds.length - (resource == Resource.CPU_STEAL ? 1 : 0)) / 2];
+          peerDelays[(peerDelays.length - (resource == Resource.CPU_STEAL ? 1 : 0)) / 2];
       Threshold threshold = Threshold.selectThreshold(resource);
-      double seconds = getDelay(delaySeconds, resource);
+      double delay = getDelay(delays, resource);
       // The peers report means, which lag when all nodes slow down together.
-      if (seconds > threshold.minSeconds()
-          && Math.min(seconds, getDelay(computeMeanDelays(), resource))
+      if (delay > threshold.minDelay()
+          && Math.min(delay, getDelay(computeMeanDelays(), resource))
               > threshold.ratio() * median) {
         return resource;
       }
@@ -165,22 +164,21 @@ final class SlowNodeDetector {
     return resource == Resource.CPU || resource == Resource.CPU_STEAL;
   }
 
-  private static double getDelay(Map<Resource, Double> delaySeconds, Resource resource) {
-    return delaySeconds.getOrDefault(resource, 0.0);
+  private static double getDelay(Map<Resource, Double> delays, Resource resource) {
+    return delays.getOrDefault(resource, 0.0);
   }
 
   /** A round trip includes the time for which the peer does not run. */
   private static double getBaseline(NodeHealth peer, Resource resource) {
     return Math.max(
-        peer.getDelaySeconds(resource),
-        resource == Resource.NETWORK ? peer.getDelaySeconds(Resource.CPU) : 0);
+        peer.getDelay(resource), resource == Resource.NETWORK ? peer.getDelay(Resource.CPU) : 0);
   }
 
   private Map<Resource, Double> computeMeanDelays() {
     Map<Resource, Double> means = new EnumMap<>(Resource.class);
     for (Map<Resource, Double> sample : samples) {
       sample.forEach(
-          (resource, seconds) -> means.merge(resource, seconds / samples.size(), Double::sum));
+          (resource, delay) -> means.merge(resource, delay / samples.size(), Double::sum));
     }
     return means;
   }

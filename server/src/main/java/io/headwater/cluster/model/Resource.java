@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Resource {
   /** Its delay is the time that a hypervisor withholds, per second of each CPU. */
   CPU_STEAL,
+  /** Its delay is the compaction pressure, which throttles writes from 1. */
+  COMPACTION,
   DISK_READ,
   CPU,
   DISK_SYNC,

@@ -56,7 +56,7 @@ public sealed interface ControlMessage {
           .writeVarint(Math.round(100 * health.leaderWeight()))
           .writeString(slowResource == null ? "" : slowResource.name())
           .writeList(
-              List.copyOf(new TreeMap<>(health.delaySeconds()).entrySet()),
+              List.copyOf(new TreeMap<>(health.delays()).entrySet()),
               (delay, output) ->
                   output
                       .writeString(delay.getKey().name())

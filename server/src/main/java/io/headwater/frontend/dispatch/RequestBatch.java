@@ -158,9 +158,10 @@ public final class RequestBatch implements Operation, TaskBatch {
     RequestBatch previous = predecessor;
     if ((previous == null || previous.intact) && !isCancelled()) {
       boolean timed = ThreadLocalRandom.current().nextInt(TIMING_INTERVAL) == 0;
-      long startNanos = timed ? System.nanoTime() : 0;
+      long startNanos = timed ? queue.dispatcher.node.clock().getNanoTime() : 0;
       executedCount = executeTasks(keyspace);
-      executionNanos += timed ? TIMING_INTERVAL * (System.nanoTime() - startNanos) : 0;
+      executionNanos +=
+          timed ? TIMING_INTERVAL * (queue.dispatcher.node.clock().getNanoTime() - startNanos) : 0;
     }
     if (ordered) {
       intact = executedCount == tasks.size();

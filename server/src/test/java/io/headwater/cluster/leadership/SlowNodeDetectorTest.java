@@ -52,6 +52,20 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void throttledNodeShedsLeadersUnlessItsPeersAreBehindToo() {
+    for (double peerPressure : List.of(0.3, 1.0)) {
+      var detector = new SlowNodeDetector();
+      var peer = new NodeHealth(1, null, Map.of(Resource.COMPACTION, peerPressure));
+
+      for (int sample = 0; sample < 4; sample++) {
+        detector.addSample(Map.of(Resource.COMPACTION, 1.2), List.of(peer, peer));
+      }
+
+      assertThat(detector.getHealth().leaderWeight()).isEqualTo(peerPressure < 1 ? 0.5 : 1);
+    }
+  }
+
+  @Test
   void delayBelowTheMinimumIsNotSlow() {
     var detector = new SlowNodeDetector();
 
