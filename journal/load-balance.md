@@ -37,7 +37,3 @@ A fixed sampling rate is too coarse for an idle site or too costly for a busy on
 A million requests then take about 22,000 samples.
 
 The hash tree counts keys by slot group, which is a slot with 256 or more partitions. Exact counts for fewer partitions would need a stored counter per slot, in every batch; a bounded scan divides the group's count instead.
-
-## Results
-
-RESULTS

@@ -36,10 +36,6 @@ A follower costs about half of a leader's CPU time, so a replica set may shed at
 - Three stolen nodes each saw room for one more step, took it in the same second, and left all leaders to two nodes. A node now assumes that peers with its weight take the same step.
 - When all nodes slowed down together, each compared its last sample with its peers' means of 10 s, and was degraded. Its own mean must now exceed theirs too.
 
-## Results
-
-RESULTS
-
 ## Not done
 
 - A slow node still receives the other site's frames as a gateway, and still lags as a follower.
