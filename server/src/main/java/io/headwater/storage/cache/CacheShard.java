@@ -11,6 +11,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.locks.ReentrantLock;
@@ -19,9 +20,10 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lock's share of the {@link RecordCache}: a ring of variable-size entries with second-chance
- * eviction. A record that still fits its entry is overwritten in place, so steady writes to a
- * working set evict nothing. Entries lie in [0, head) and [tail, limit); the rest is free.
+ * One lock's share of the {@link RecordCache}, with S3-FIFO eviction. A new entry starts in a small
+ * probation ring, and moves to the main ring if it is used again there or soon after its eviction.
+ * So keys that are used once displace little (journal/record-cache-eviction.md). A record that
+ * still fits its entry is overwritten in place, so steady writes to a working set evict nothing.
  *
  * <pre>
  * 8 bytes  index key: the key's lookup hash combined with the owner
@@ -42,35 +44,64 @@ public final class CacheShard {
 
   private static final int INDEXED_FLAG = 1;
   private static final int VALID_FLAG = 2;
-  private static final int REFERENCED_FLAG = 4;
 
   /** Replaces {@link #VALID_FLAG} in an entry that only states that its key has no record. */
-  private static final int MISSING_FLAG = 8;
+  private static final int MISSING_FLAG = 4;
 
   /** Replaces {@link #VALID_FLAG} in an entry that has all but its large record. */
-  private static final int LARGE_FLAG = 16;
+  private static final int LARGE_FLAG = 8;
 
-  /** Keeps the index, which is on the heap, below an eighth of the ring's size. */
+  private static final int TYPE_FLAGS = VALID_FLAG | MISSING_FLAG | LARGE_FLAG;
+
+  /**
+   * Two further bits of the flags count an entry's uses. Each buys a pass through the main ring.
+   */
+  private static final int USE_UNIT = 16;
+
+  private static final int USE_MASK = 3 * USE_UNIT;
+  private static final int PROBATION_DIVISOR = 10;
+
+  /**
+   * One request accesses its entry several times, so uses in this part of the probation do not
+   * count.
+   */
+  private static final int CORRELATION_DIVISOR = 8;
+
+  /** While this part of the main ring holds nothing, it takes new entries directly. */
+  private static final int SPARE_DIVISOR = 8;
+
+  private static final int BYTES_PER_GHOST = 2048;
+
+  /** Keeps the index, which is on the heap, below an eighth of the capacity. */
   private static final int MIN_ENTRY_BYTES = 256;
 
   /** Bounds the time of one insertion when every entry is in use. */
-  private static final int MAX_SECOND_CHANCES = 16;
+  private static final int MAX_SECOND_CHANCES = 32;
 
   private static final int ABSENT = -1;
   private static final byte[] NO_BYTES = {};
   private static final BasePatch NO_PATCH = new BasePatch(0, NO_BYTES);
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final MemorySegment ring;
+  private final MemorySegment memory;
   private final int capacity;
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
-  private int head;
-  private int tail;
-  private int limit;
+  private final EntryRing mainRing;
+  private final EntryRing probationRing;
 
-  CacheShard(MemorySegment ring) {
-    this.ring = ring;
-    capacity = Math.toIntExact(ring.byteSize());
+  /** Fingerprints of the keys that have recently left the probation ring unused. */
+  private final int[] ghosts;
+
+  private int indexedMainBytes;
+  private int secondChanceCount;
+
+  CacheShard(MemorySegment memory) {
+    this.memory = memory;
+    capacity = Math.toIntExact(memory.byteSize());
+    int mainBytes = (capacity - capacity / PROBATION_DIVISOR) & -Long.BYTES;
+    mainRing = new EntryRing(0, mainBytes, this::evictFromMain);
+    probationRing = new EntryRing(mainBytes, capacity, this::evictFromProbation);
+    ghosts = new int[capacity / BYTES_PER_GHOST + 1];
     offsets.defaultReturnValue(ABSENT);
   }
 
@@ -134,7 +165,7 @@ public final class CacheShard {
     try {
       int offset = offsets.get(computeIndexKey(owner, key));
       if (offset != ABSENT) {
-        ring.set(JAVA_INT, offset + FLAGS_OFFSET, INDEXED_FLAG);
+        setFlags(offset, getField(offset, FLAGS_OFFSET) & ~TYPE_FLAGS);
       }
       return offset != ABSENT;
     } finally {
@@ -204,29 +235,30 @@ public final class CacheShard {
     long indexKey = computeIndexKey(owner, key);
     int offset = offsets.get(indexKey);
 
-    int flags = INDEXED_FLAG | typeFlag | (offset == ABSENT ? 0 : REFERENCED_FLAG);
+    int uses = offset == ABSENT ? 0 : addUse(offset, getField(offset, FLAGS_OFFSET)) & USE_MASK;
     if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
       // A changed number may gain a digit. An entry that has outgrown its space may grow further.
       int slackBytes = usedBytes / (offset == ABSENT ? 64 : 8);
+      boolean reused =
+          mainRing.containsOffset(offset) || ghosts[getGhostIndex(indexKey)] == (int) indexKey;
       if (offset != ABSENT) {
-        ring.set(JAVA_INT, offset + FLAGS_OFFSET, 0);
-        offsets.remove(indexKey);
+        removeFromIndex(offset);
       }
       int size = Math.max(MIN_ENTRY_BYTES, (usedBytes + slackBytes + Long.BYTES - 1) & -Long.BYTES);
       if (size > capacity / 4) {
         return;
       }
-      offset = allocateEntry(size);
+      offset = allocateEntry(size, reused);
       offsets.put(indexKey, offset);
-      ring.set(JAVA_LONG, offset, indexKey);
-      ring.set(JAVA_INT, offset + SIZE_OFFSET, size);
+      memory.set(JAVA_LONG, offset, indexKey);
+      memory.set(JAVA_INT, offset + SIZE_OFFSET, size);
     }
-    ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
-    ring.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
-    ring.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
-    ring.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
-    ring.set(JAVA_INT, offset + PATCH_LENGTH_OFFSET, patch.bytes().length);
-    ring.set(JAVA_INT, offset + BASE_ID_OFFSET, patch.baseId());
+    setFlags(offset, INDEXED_FLAG | typeFlag | uses);
+    memory.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
+    memory.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
+    memory.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
+    memory.set(JAVA_INT, offset + PATCH_LENGTH_OFFSET, patch.bytes().length);
+    memory.set(JAVA_INT, offset + BASE_ID_OFFSET, patch.baseId());
     int recordOffset = writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES));
     writeBytes(patch.bytes(), writeBytes(record, recordOffset));
   }
@@ -246,34 +278,84 @@ public final class CacheShard {
     if (!key.matchesEncoding(keyBytes, 0, keyBytes.length)) {
       return ABSENT;
     }
-    ring.set(JAVA_INT, offset + FLAGS_OFFSET, flags | REFERENCED_FLAG);
+    setFlags(offset, addUse(offset, flags));
     return offset;
   }
 
-  private int allocateEntry(int size) {
-    int secondChanceCount = 0;
-    while ((tail == limit ? capacity : tail) - head < size) {
-      if (tail == limit) {
-        limit = head;
-        head = 0;
-        tail = 0;
-        continue;
-      }
-      int tailSize = getField(tail, SIZE_OFFSET);
-      int flags = getField(tail, FLAGS_OFFSET);
-      long indexKey = ring.get(JAVA_LONG, tail);
-      if ((flags & REFERENCED_FLAG) != 0 && secondChanceCount++ < MAX_SECOND_CHANCES) {
-        MemorySegment.copy(ring, tail, ring, head, tailSize);
-        ring.set(JAVA_INT, head + FLAGS_OFFSET, flags & ~REFERENCED_FLAG);
-        offsets.put(indexKey, head);
-        head += tailSize;
-      } else if ((flags & INDEXED_FLAG) != 0) {
-        offsets.remove(indexKey);
-      }
-      tail += tailSize;
+  /** Returns the {@code flags} of the entry at {@code offset} after a use. */
+  private int addUse(int offset, int flags) {
+    boolean ignored =
+        (flags & USE_MASK) == USE_MASK
+            || (probationRing.containsOffset(offset)
+                && probationRing.getAgeBytes(offset)
+                    < probationRing.getCapacity() / CORRELATION_DIVISOR);
+    return ignored ? flags : flags + USE_UNIT;
+  }
+
+  private int allocateEntry(int size, boolean reused) {
+    secondChanceCount = 0;
+    boolean spare =
+        mainRing.getCapacity() - indexedMainBytes > mainRing.getCapacity() / SPARE_DIVISOR;
+    return reused || spare || size > probationRing.getCapacity() / CORRELATION_DIVISOR
+        ? allocateMainEntry(size)
+        : probationRing.allocateEntry(size);
+  }
+
+  private int allocateMainEntry(int size) {
+    indexedMainBytes += size;
+    return mainRing.allocateEntry(size);
+  }
+
+  private int evictFromMain(int offset) {
+    int size = getField(offset, SIZE_OFFSET);
+    int flags = getField(offset, FLAGS_OFFSET);
+    if (tryKeepEntry(flags)) {
+      moveEntry(offset, mainRing.claimHead(size), flags - USE_UNIT);
+    } else if ((flags & INDEXED_FLAG) != 0) {
+      removeFromIndex(offset);
     }
-    head += size;
-    return head - size;
+    return size;
+  }
+
+  private int evictFromProbation(int offset) {
+    int size = getField(offset, SIZE_OFFSET);
+    int flags = getField(offset, FLAGS_OFFSET);
+    if (tryKeepEntry(flags)) {
+      moveEntry(offset, allocateMainEntry(size), flags & ~USE_MASK);
+    } else if ((flags & INDEXED_FLAG) != 0) {
+      long indexKey = memory.get(JAVA_LONG, offset);
+      ghosts[getGhostIndex(indexKey)] = (int) indexKey;
+      removeFromIndex(offset);
+    }
+    return size;
+  }
+
+  private boolean tryKeepEntry(int flags) {
+    return (flags & USE_MASK) != 0
+        && (flags & TYPE_FLAGS) != 0
+        && secondChanceCount++ < MAX_SECOND_CHANCES;
+  }
+
+  private void moveEntry(int offset, int newOffset, int newFlags) {
+    MemorySegment.copy(memory, offset, memory, newOffset, getField(offset, SIZE_OFFSET));
+    setFlags(newOffset, newFlags);
+    offsets.put(memory.get(JAVA_LONG, newOffset), newOffset);
+  }
+
+  private void removeFromIndex(int offset) {
+    offsets.remove(memory.get(JAVA_LONG, offset));
+    setFlags(offset, 0);
+    if (mainRing.containsOffset(offset)) {
+      indexedMainBytes -= getField(offset, SIZE_OFFSET);
+    }
+  }
+
+  private int getGhostIndex(long indexKey) {
+    return Math.floorMod(HashCommon.mix(indexKey), ghosts.length);
+  }
+
+  private void setFlags(int offset, int flags) {
+    memory.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
   }
 
   private KeyMetadata readMetadata(int offset) {
@@ -306,18 +388,18 @@ public final class CacheShard {
   }
 
   private int getField(int offset, int fieldOffset) {
-    return ring.get(JAVA_INT, offset + fieldOffset);
+    return memory.get(JAVA_INT, offset + fieldOffset);
   }
 
   private byte[] copyBytes(int offset, int length) {
     byte[] bytes = new byte[length];
-    MemorySegment.copy(ring, JAVA_BYTE, offset, bytes, 0, length);
+    MemorySegment.copy(memory, JAVA_BYTE, offset, bytes, 0, length);
     return bytes;
   }
 
   /** Returns the offset after the copy. */
   private int writeBytes(byte[] bytes, int offset) {
-    MemorySegment.copy(bytes, 0, ring, JAVA_BYTE, offset, bytes.length);
+    MemorySegment.copy(bytes, 0, memory, JAVA_BYTE, offset, bytes.length);
     return offset + bytes.length;
   }
 }
