@@ -14,11 +14,14 @@ import java.util.function.LongConsumer;
  * <p>The replica probes the voters itself. A round is confirmed once the leader has reported its
  * commit index and a majority of the leader's membership has shown, after the round began, that it
  * is still in the leader's term. Among three voters, a follower and the leader are that majority.
- * Under a load of reads alone, a leader probes only a majority, and the other voters one batch
- * later if the round is still open (journal/request-cpu.md).
+ * Under a load with few entries, a leader probes only a majority, and the other voters one batch
+ * later if the round is still open (journal/read-rounds.md).
  */
 final class ReadIndexTracker {
   private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);
+
+  /** From this rate on, most batches carry an entry of one of the node's groups to every voter. */
+  private static final int MIN_BUSY_ENTRIES_PER_TICK = 8;
 
   private record Round(long id, long startTick, List<LongConsumer> callbacks) {}
 
@@ -40,7 +43,7 @@ final class ReadIndexTracker {
   private long tickCount;
   private long lastReadTick;
   private long commitIndexAtTick;
-  private boolean committedInLastTick;
+  private boolean busyInLastTick;
   private boolean probeDue;
 
   /** The commit index at which a new leader answered before its first commit, if one did. */
@@ -143,7 +146,9 @@ final class ReadIndexTracker {
   }
 
   /**
-   * Probes the voters after this one, skipping those that owe a reply, until they form a majority.
+   * Probes the nearest voters on both sides of this one, skipping those that owe a reply, until
+   * they form a majority. They probe this node for their own groups, so probes and replies share
+   * messages.
    */
   private boolean tryProbeMajority() {
     List<Integer> voters = replica.getMembership().voters();
@@ -151,14 +156,15 @@ final class ReadIndexTracker {
     long roundId = lastRoundId;
     // While entries go to every voter anyway, the fastest reply costs little.
     if (localIndex < 0
-        || committedInLastTick
+        || busyInLastTick
         || !(replica.getRole() instanceof Leader)
         || !replica.context.requests.tryAddToNextBatch(() -> probeAllIfOpen(roundId))) {
       return false;
     }
     int missingCount = Memberships.getQuorumSize(voters) - 1;
-    for (int offset = 1; offset < voters.size() && missingCount > 0; offset++) {
-      int nodeId = voters.get((localIndex + offset) % voters.size());
+    for (int rank = 1; rank < voters.size() && missingCount > 0; rank++) {
+      int offset = rank % 2 == 1 ? (rank + 1) / 2 : -rank / 2;
+      int nodeId = voters.get(Math.floorMod(localIndex + offset, voters.size()));
       if (answeredRounds.get(nodeId) >= probedRounds.get(nodeId)) {
         sendProbe(nodeId);
         missingCount--;
@@ -208,7 +214,7 @@ final class ReadIndexTracker {
 
   void handleTick() {
     tickCount++;
-    committedInLastTick = replica.getCommitIndex() > commitIndexAtTick;
+    busyInLastTick = replica.getCommitIndex() - commitIndexAtTick >= MIN_BUSY_ENTRIES_PER_TICK;
     commitIndexAtTick = replica.getCommitIndex();
     while (!rounds.isEmpty() && tickCount - rounds.getFirst().startTick() >= Ticks.READ_TIMEOUT) {
       completeFirstRound(RaftGroup.READ_FAILED);
