@@ -64,6 +64,6 @@ the gain is small in steady load; a catch-up was not measured. Short slices for 
 ## Not solved
 
 - **A cold start.** With `bench --warm-up 0s`, read p99 in the first 10 s was 0.5 to 0.95 s before this change, and the generator's own delay 88 ms. Each node compiled about 500 methods in the first second.
-  Six compiler threads instead of two gave 1.1 to 1.7 s, on a busy host. It needs a warm-up before the port opens, or an AOT cache with profiles.
+  Six compiler threads instead of two gave 1.1 to 1.7 s, on a busy host. It needed [a warm-up](cold-start.md).
 - **256 partitions** on 2 × 3 nodes at 3,000 writes/s took about 3.1 to 3.3 cores, and 24 took 2.5 to 2.9, on a busy machine. A third of the capacity was not reproduced; capacity was not measured.
   The profile is flat: an entry holds one write, and the fixed costs are the sessions' ticks with the tombstone scan (5 to 6%), the control plane (7%) and Raft's tick (1 to 3%).

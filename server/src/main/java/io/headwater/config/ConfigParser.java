@@ -31,6 +31,12 @@ final class ConfigParser {
   /** Below this, the JVM and RocksDB's write buffers alone exceed the budget. */
   private static final long MIN_MEMORY_BYTES = 128L << 20;
 
+  /** See journal/cold-start.md. A smaller node has no spare memory or CPU time for a warm-up. */
+  private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(10);
+
+  private static final long MIN_WARM_UP_MEMORY_BYTES = 4L << 30;
+  private static final int MIN_WARM_UP_CORES = 3;
+
   /** Gives each of 40 nodes about six leaders. All sites must agree, so no node count enters it. */
   private static final int DEFAULT_PARTITION_COUNT = 256;
 
@@ -101,6 +107,7 @@ final class ConfigParser {
             "data_directory",
             "memory",
             "cores",
+            "warm_up",
             "request_cpus",
             "worker_cpus",
             "client_listen",
@@ -118,14 +125,18 @@ final class ConfigParser {
       throw table.createError(
           "id", "a running node of the site in [[cluster.nodes]], besides this one");
     }
+    long memoryBytes = table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES);
+    int cores = table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096);
+    boolean large = memoryBytes >= MIN_WARM_UP_MEMORY_BYTES && cores >= MIN_WARM_UP_CORES;
     return new NodeConfig.Node(
         name,
         table.hasKey("id")
             ? OptionalInt.of(table.getInteger("id", 0, 0, MAX_NODE_ID))
             : OptionalInt.empty(),
         table.getPath("data_directory", "a directory path"),
-        table.getSize("memory", DEFAULT_MEMORY_BYTES, MIN_MEMORY_BYTES),
-        table.getInteger("cores", Runtime.getRuntime().availableProcessors(), 1, 4096),
+        memoryBytes,
+        cores,
+        table.getDuration("warm_up", large ? DEFAULT_WARM_UP : Duration.ZERO, Duration.ZERO),
         table.hasKey("request_cpus") || table.hasKey("worker_cpus")
             ? new CpuAssignment(
                 table.getIndexes("request_cpus", CoreAffinity.MAX_CPU_COUNT),

@@ -60,6 +60,7 @@ public record NodeConfig(
    * The {@code [node]} table.
    *
    * @param id set for a node that joins an existing site and never creates one
+   * @param warmUp the duration of the load on scratch data after a start; zero for none
    * @param cpus null unless the threads are pinned
    * @param listenAddresses the addresses to bind, which default to the advertised ones
    */
@@ -69,6 +70,7 @@ public record NodeConfig(
       Path dataDirectory,
       long memoryBytes,
       int cores,
+      Duration warmUp,
       @Nullable CpuAssignment cpus,
       Addresses listenAddresses) {
     /**

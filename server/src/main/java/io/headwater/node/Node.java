@@ -15,6 +15,7 @@ import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.Network;
 import io.headwater.wal.FileDisk;
+import io.headwater.wal.HighWaterMark;
 import io.headwater.wal.LogEnvironment;
 import io.headwater.wal.MappedHighWaterMark;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,8 @@ public final class Node implements AutoCloseable {
   private final NodeCore core;
 
   private final RespServer clientServer;
+
+  final WarmUp warmUp;
 
   private Node(
       NodeConfig config,
@@ -83,26 +87,24 @@ public final class Node implements AutoCloseable {
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);
     NodeResources resources =
-        createResources(config, directory, siteMarker, store, threads, decorator);
+        createResources(
+            config,
+            directory,
+            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
+            siteMarker,
+            store,
+            threads,
+            decorator);
     NodeCore started = startCore(config, resources);
     core = started;
     stopSteps.push(() -> awaitStep(started.stopConsensus()));
-    Address address = config.node().listenAddresses().client();
-    clientServer =
-        RespServer.start(
-            new InetSocketAddress(address.host(), address.port()),
-            threads.createClientEventLoops(),
-            config.clients(),
-            security,
-            metrics,
-            started,
-            started.getCrossSiteService(),
-            started.createScanForwarder(),
-            started.getPeerNetwork(),
-            started::getTopology,
-            resources.logEnvironment().clock());
+    clientServer = startClientServer(config, security, metrics, threads, resources, started);
     stopSteps.push(clientServer::close);
     stopSteps.push(adminServer::close);
+    warmUp = new WarmUp(config, security, metrics);
+    started.setWarmingUp(!config.node().warmUp().isZero());
+    var _ = warmUp.getResult().whenComplete((_, _) -> started.setWarmingUp(false));
+    stopSteps.push(() -> awaitStep(warmUp.stopWarmUp()));
     adminServer.serveApi(
         started.getOperations(),
         started::isReady,
@@ -114,7 +116,7 @@ public final class Node implements AutoCloseable {
         "node {} of site {} started: clients on {}, admin API on {}, data in {}",
         config.node().name(),
         config.cluster().site(),
-        address,
+        config.node().listenAddresses().client(),
         config.node().listenAddresses().admin(),
         directory.getPath());
   }
@@ -192,13 +194,13 @@ public final class Node implements AutoCloseable {
     Runtime.getRuntime().halt(0);
   }
 
-  private static void runSteps(Deque<Runnable> steps) {
+  static void runSteps(Deque<Runnable> steps) {
     while (!steps.isEmpty()) {
       steps.pop().run();
     }
   }
 
-  private static void awaitStep(CompletableFuture<?> step) {
+  static void awaitStep(CompletableFuture<?> step) {
     try {
       step.orTimeout(STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException e) {
@@ -214,9 +216,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private static NodeResources createResources(
+  static NodeResources createResources(
       NodeConfig config,
       DataDirectory directory,
+      HighWaterMark highWaterMark,
       SiteMarker siteMarker,
       NodeStore store,
       NodeThreads threads,
@@ -231,7 +234,7 @@ public final class Node implements AutoCloseable {
             config.storage().minFreeBytes()),
         new LogEnvironment(
             new FileDisk(directory.getLogDirectory()),
-            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
+            highWaterMark,
             new SystemClock(),
             threads.getConsensusLoop(),
             threads.getLogSyncScheduler(),
@@ -250,7 +253,29 @@ public final class Node implements AutoCloseable {
         threads.getBackgroundExecutor());
   }
 
-  private static NodeCore startCore(NodeConfig config, NodeResources resources) {
+  static RespServer startClientServer(
+      NodeConfig config,
+      @Nullable NodeSecurity security,
+      ClientMetrics metrics,
+      NodeThreads threads,
+      NodeResources resources,
+      NodeCore core) {
+    Address address = config.node().listenAddresses().client();
+    return RespServer.start(
+        new InetSocketAddress(address.host(), address.port()),
+        threads.createClientEventLoops(),
+        config.clients(),
+        security,
+        metrics,
+        core,
+        core.getCrossSiteService(),
+        core.createScanForwarder(),
+        core.getPeerNetwork(),
+        core::getTopology,
+        resources.logEnvironment().clock());
+  }
+
+  static NodeCore startCore(NodeConfig config, NodeResources resources) {
     try {
       return CompletableFuture.supplyAsync(
               () -> new NodeCore(config, resources), resources.controlScheduler())

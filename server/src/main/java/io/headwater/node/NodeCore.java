@@ -77,6 +77,7 @@ public final class NodeCore implements KeyValueService {
   private final DelayMonitor delayMonitor;
   private final PartitionStatistics statistics;
   private volatile ReplicationConfig replicationConfig;
+  private volatile boolean warmingUp;
 
   /**
    * Recovers the log, opens the partitions and listens on the peer and link addresses. No task may
@@ -274,9 +275,14 @@ public final class NodeCore implements KeyValueService {
     return controlPlane.getOperations();
   }
 
-  /** Returns whether {@link ControlPlane#isReady} and this node can apply writes. */
+  /** See {@link LocalNode#isWarmingUp}. */
+  public void setWarmingUp(boolean value) {
+    warmingUp = value;
+  }
+
+  /** Returns whether {@link ControlPlane#isReady}, and this node is warm and can apply writes. */
   public boolean isReady() {
-    return controlPlane.isReady() && findWriteFailure() == null;
+    return !warmingUp && controlPlane.isReady() && findWriteFailure() == null;
   }
 
   /** Returns this node's replica of {@code partition}, or null if it has none. */
@@ -445,6 +451,11 @@ public final class NodeCore implements KeyValueService {
     @Override
     public KeyValueService getKeyValueService() {
       return NodeCore.this;
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+      return warmingUp;
     }
 
     @Override

@@ -58,6 +58,24 @@ class NodeConfigTest {
     assertThat(config.replication().fullsyncInterval()).isEqualTo(Duration.ofSeconds(1));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          4GiB | cores = 3                  | 10
+          4GiB | cores = 2                  | 0
+          3GiB | cores = 16                 | 0
+          4GiB | cores = 3; warm_up = "0s"  | 0
+          1GiB | cores = 1; warm_up = "2s"  | 2
+          """)
+  void warmsUpOnlyLargeNodesByDefault(String memory, String settings, int expectedSeconds) {
+    String text =
+        TEXT.replace("\"1.5GiB\"", "\"%s\"\n%s".formatted(memory, settings.replace("; ", "\n")));
+
+    assertThat(NodeConfig.parse(text, FILE).node().warmUp()).hasSeconds(expectedSeconds);
+  }
+
   @Test
   void acceptsByteOrderMarkAndCrlf() {
     assertThat(NodeConfig.parse("\uFEFF" + TEXT.replace("\n", "\r\n"), FILE))

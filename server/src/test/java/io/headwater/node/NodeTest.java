@@ -77,6 +77,71 @@ class NodeTest {
   }
 
   @Test
+  void warmUpRunsAllPathsAndLeavesNothingBehind() throws IOException {
+    Node node = startReadyNode(text -> setWarmUp(text, "3s"));
+
+    WarmUp.Result result = node.warmUp.getResult().join();
+
+    assertThat(result.readCount()).isPositive();
+    assertThat(result.writeCount()).isPositive();
+    assertThat(result.linkBytes()).isGreaterThan(result.writeCount());
+    assertThat(directory.resolve("a-1/warm-up")).doesNotExist();
+    assertThat(sendCommand("DBSIZE")).startsWith(":0\r\n");
+    assertThat(sendHttp("GET /readyz", "Host: localhost", "")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void servesClientsButIsNotReadyDuringItsWarmUpWhichTheirLoadEnds() throws IOException {
+    startReadyNode().close();
+    Node node = startNode("a-1", text -> setWarmUp(text, "1h"));
+    await().atMost(TIMEOUT).until(() -> sendCommand("SET key value").startsWith("+OK"));
+    assertThat(sendHttp("GET /readyz", "Host: localhost", "")).startsWith("HTTP/1.1 503");
+
+    String reads = "GET key\r\n".repeat(WarmUp.MAX_REAL_COMMANDS_PER_SECOND).strip();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> sendCommand(reads).contains("value") && node.getCore().isReady());
+
+    assertThat(directory.resolve("a-1/warm-up")).doesNotExist();
+  }
+
+  @Test
+  void stopEndsTheWarmUp() {
+    Node node = startNode("a-1", text -> setWarmUp(text, "1h"));
+    await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("a-1/warm-up")));
+
+    node.close();
+
+    await().atMost(TIMEOUT).until(node.warmUp.getResult()::isDone);
+    assertThat(directory.resolve("a-1/warm-up")).doesNotExist();
+  }
+
+  @Test
+  void becomesReadyIfTheDiskHasNoRoomForAWarmUp() throws IOException {
+    startReadyNode().close();
+
+    Node node = startNode("a-1", text -> setWarmUp(text, "1h").replace("1MiB", "1000TiB"));
+
+    assertThatThrownBy(node.warmUp.getResult()::join).hasMessageContaining("free bytes");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> sendHttp("GET /readyz", "Host: localhost", "").startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void deletesTheFilesOfAnInterruptedWarmUp() throws IOException {
+    Files.createFile(Files.createDirectories(directory.resolve("a-1/warm-up/log")).resolve("1"));
+
+    var _ = startNode("a-1").warmUp.getResult().join();
+
+    assertThat(directory.resolve("a-1/warm-up")).doesNotExist();
+  }
+
+  private static String setWarmUp(String configText, String duration) {
+    return configText.replace("cores = 2", "cores = 2, warm_up = \"%s\"".formatted(duration));
+  }
+
+  @Test
   void adminPortReportsAMigration() throws IOException {
     try (var server = new AdminServer(createConfig("a-1", UnaryOperator.identity()), null)) {
       var nanoTime = new AtomicLong();

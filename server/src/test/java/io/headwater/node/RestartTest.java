@@ -70,6 +70,30 @@ class RestartTest {
   }
 
   @Test
+  void nodeOfLoadedSiteGetsNoPartitionDuringItsWarmUp() {
+    startReadLoad();
+    deployment.startNode("a-1");
+    deployment.getCore("a-1").setWarmingUp(true);
+
+    deployment.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(countLeaders("a-1")).isZero();
+
+    deployment.getCore("a-1").setWarmingUp(false);
+    deployment.simulator.runUntil(() -> countLeaders("a-1") > 0, Duration.ofSeconds(20));
+  }
+
+  @Test
+  void nodeOfIdleSiteGetsItsPartitionsDuringItsWarmUp() {
+    deployment.startNode("a-1");
+    deployment.getCore("a-1").setWarmingUp(true);
+
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(countLeaders("a-1")).isEqualTo(PARTITION_COUNT / 3);
+    assertThat(deployment.getCore("a-1").isReady()).isFalse();
+  }
+
+  @Test
   void nextLoadedNodeHandsItsPartitionsOverGradually() {
     startReadLoad();
     deployment.startNode("a-1");

@@ -68,6 +68,9 @@ class SecureDeploymentTest {
         deployment.getNodeFile(SINKS.getLast(), "node.toml"),
         "\n[clients]\nforward_writes = true\n",
         StandardOpenOption.APPEND);
+    Path configFile = deployment.getNodeFile(SINKS.getFirst(), "node.toml");
+    Files.writeString(
+        configFile, Files.readString(configFile).replace("[node]", "[node]\nwarm_up = \"1s\""));
     nodes = new ReleaseNodes(directory, deployment);
     for (String node : NODES) {
       nodes.startNode(node);
@@ -84,6 +87,15 @@ class SecureDeploymentTest {
       nodes.close();
     }
     deployment.close();
+  }
+
+  @Test
+  void warmsUpWithTlsAndLogsNothingOfItsScratchNodes() throws IOException {
+    nodes.awaitReady(SINKS.getFirst());
+
+    assertThat(nodes.readLog(SINKS.getFirst()))
+        .containsPattern("the warm-up has finished: .*linkBytes=[1-9]")
+        .doesNotContainPattern("source-[0-9a-f]{8}");
   }
 
   @Test

@@ -137,7 +137,10 @@ public final class LocalLeadership {
         });
     var announcement =
         new Announcement(
-            !mustHandOver() && !isReplaying(), claims, loaded, listDisconnectedSites());
+            !mustHandOver() && !isReplaying() && !isColdInLoadedSite(),
+            claims,
+            loaded,
+            listDisconnectedSites());
     if (announcement.equals(lastAnnouncement) && !context.hasPassed(nextAnnouncementNanos)) {
       return;
     }
@@ -212,6 +215,12 @@ public final class LocalLeadership {
   public boolean isReplaying() {
     return node.getReplicas().values().stream()
         .anyMatch(replica -> replica.getRaftGroup().getStatus().replaying());
+  }
+
+  /** An idle site balances its leaders during the warm-up, so that it is ready afterwards. */
+  private boolean isColdInLoadedSite() {
+    return node.isWarmingUp()
+        && metadata.getDocument().getNodeIds().stream().anyMatch(directory::isLoaded);
   }
 
   private Heartbeat createHeartbeat(Announcement announcement) {

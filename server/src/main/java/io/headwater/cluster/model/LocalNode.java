@@ -98,6 +98,9 @@ public interface LocalNode {
   /** Returns the number of operations that clients have submitted since the start. */
   long getOperationCount();
 
+  /** Returns whether the node still compiles its code under a load on scratch data. */
+  boolean isWarmingUp();
+
   /** Returns the number of requests for {@code partition} that only its leader may run. */
   long getLeaderRequestCount(int partition);
 

@@ -237,6 +237,7 @@ final class SiteNode {
             Path.of(name),
             1L << 30,
             1,
+            Duration.ZERO,
             null,
             getAddresses()),
         new NodeConfig.Cluster(
