@@ -34,6 +34,7 @@ final class BenchmarkRun {
 
   private static final String PRELOAD_BARRIER = "preload";
   private static final String START_BARRIER = "start";
+  private static final String COMPARISON_BARRIER = "comparison";
 
   private static final long FILLER_PART_KEY_COUNT = 4_000_000;
   private static final long BASE_HEAP_BYTES = 3L << 30;
@@ -78,6 +79,9 @@ final class BenchmarkRun {
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
       RunClock clock =
           createClock(startTime == null && hasOtherProcesses() ? awaitStartTime() : startTime);
+      if (hasOtherProcesses() && processIndex == 0) {
+        createBarrier(COMPARISON_BARRIER).createKey();
+      }
       sites.setLinkCapped(true);
       generator.startLoad(clock);
       var printer = new ProgressPrinter(plan, generator, clock, progressInterval, output);
@@ -92,10 +96,6 @@ final class BenchmarkRun {
         echoLatencies = echoProbe.finishProbe();
       }
       generator.stopLoad();
-      if (hasOtherProcesses()) {
-        createBarrier(PRELOAD_BARRIER).deleteKey();
-        createBarrier(START_BARRIER).deleteKey();
-      }
       var load =
           LoadRecording.createEmpty(
               sites.getAddresses().stream().map(SiteAddresses::name).toList());
@@ -226,6 +226,9 @@ final class BenchmarkRun {
     output.accept("Load stopped; comparing every key at every site through the client protocol");
     sites.setLinkCapped(false);
     sites.stopMonitoring();
+    if (hasOtherProcesses()) {
+      awaitComparisonBarrier();
+    }
     if (!waitForSinks(FINAL_SYNC_TIMEOUT)) {
       output.accept("Status still reports a gap; comparing nevertheless");
     }
@@ -245,6 +248,21 @@ final class BenchmarkRun {
         comparedKeyCount + fillerKeyCount,
         existingKeyCount + generator.countPresentKeys() + fillerKeyCount,
         sites.countKeys());
+  }
+
+  /** Only process 0 reads status, so it releases the others once the sinks have caught up. */
+  private void awaitComparisonBarrier() throws IOException, InterruptedException {
+    if (processIndex > 0) {
+      createBarrier(COMPARISON_BARRIER).awaitDeletion(FINAL_SYNC_TIMEOUT.multipliedBy(2));
+      return;
+    }
+    SourceAdmin admin = sites.createSourceAdmin();
+    if (admin.hasAddresses()) {
+      admin.waitForSinks(sites.getAddresses().size() - 1, FINAL_SYNC_TIMEOUT, output);
+    }
+    for (String name : List.of(PRELOAD_BARRIER, START_BARRIER, COMPARISON_BARRIER)) {
+      createBarrier(name).deleteKey();
+    }
   }
 
   private boolean waitForSinks(Duration timeout) throws InterruptedException {

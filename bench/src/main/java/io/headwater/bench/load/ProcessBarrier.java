@@ -55,12 +55,40 @@ public final class ProcessBarrier {
     }
   }
 
-  /** Deletes the hash. All processes must have passed the barrier. */
+  /** Creates the hash, so that {@link #awaitDeletion} blocks. */
+  public void createKey() throws IOException {
+    executeCommand("HSET", key, "0", "0");
+  }
+
+  /** Deletes the hash. No process may still be in {@link #awaitProcesses}. */
   public void deleteKey() throws IOException {
+    executeCommand("DEL", key);
+  }
+
+  /** Waits until the hash is absent. */
+  public void awaitDeletion(Duration timeout) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
     try (var client = new ClusterClient(source.clientAddresses(), source.clientOptions())) {
-      Reply reply = client.sendToLeader("DEL", key).join();
+      while (true) {
+        Reply reply = client.sendToLeader("HVALS", key).join();
+        if (reply.isSuccess() && reply.getList().isEmpty()) {
+          return;
+        }
+        if (Instant.now().isAfter(deadline)) {
+          throw new IOException(
+              "process 0 did not release the barrier %s within %d s"
+                  .formatted(key, timeout.toSeconds()));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private void executeCommand(String... arguments) throws IOException {
+    try (var client = new ClusterClient(source.clientAddresses(), source.clientOptions())) {
+      Reply reply = client.sendToLeader(arguments).join();
       if (!reply.isSuccess()) {
-        throw new IOException("DEL " + key + " failed: " + reply.error());
+        throw new IOException(arguments[0] + " " + key + " failed: " + reply.error());
       }
     }
   }
