@@ -66,6 +66,7 @@ final class MetricsExporter {
     for (SiteStatus.Node node : status.nodes()) {
       if (node.name().equals(nodeName) && node.report() != null) {
         addNode(samples, site.add("node", nodeName), node.report());
+        addLaggingPartitions(samples, site.add("node", nodeName), status, node.report());
       }
       if (node.name().equals(nodeName) && node.health() != null) {
         addHealth(samples, site.add("node", nodeName), node.health());
@@ -203,6 +204,25 @@ final class MetricsExporter {
       samples.addFlag("sink_state", "State of the sink", stateLabels, state == progress.state());
     }
     addDiagnosis(samples, labels, progress.diagnosis());
+  }
+
+  private static void addLaggingPartitions(
+      Samples samples, Labels labels, SiteStatus status, SiteStatus.NodeReport report) {
+    Map<String, SiteStatus.Progress> progressBySink = new LinkedHashMap<>();
+    status.sinks().forEach(sink -> progressBySink.put(sink.name(), sink.progress()));
+    if (status.upstream() != null) {
+      progressBySink.put(status.site(), status.upstream());
+    }
+    progressBySink.forEach(
+        (sink, progress) ->
+            samples.addGauge(
+                "node_lagging_partitions",
+                "Led partitions whose lag exceeds 2 s",
+                labels.add("sink", sink),
+                (double)
+                    report.ledPartitions().stream()
+                        .filter(led -> progress.laggingPartitions().contains(led.partition()))
+                        .count()));
   }
 
   private static void addDiagnosis(Samples samples, Labels labels, SiteStatus.Diagnosis diagnosis) {

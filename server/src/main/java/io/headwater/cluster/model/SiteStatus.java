@@ -75,6 +75,7 @@ public record SiteStatus(
    * How current a sink is, by its worst partition.
    *
    * @param completeThrough the start of 1970 if it is unknown for some partition
+   * @param laggingPartitions the partitions whose lag exceeds 2 s
    * @param fullsyncProgress the share of the key space without a gap, from 0 to 1
    * @param replayProgress the confirmed share of a shrinking backlog, from 0 to 1, or null
    */
@@ -84,6 +85,7 @@ public record SiteStatus(
       double lagSeconds,
       Instant completeThrough,
       int slowestPartition,
+      List<Integer> laggingPartitions,
       double fullsyncProgress,
       @Nullable Double replayProgress,
       @JsonUnwrapped Diagnosis diagnosis) {}

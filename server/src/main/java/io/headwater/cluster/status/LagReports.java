@@ -78,6 +78,7 @@ public final class LagReports {
           own.lagSeconds(),
           own.completeThrough(),
           own.slowestPartition(),
+          own.laggingPartitions(),
           own.fullsyncProgress(),
           replayProgress,
           new Diagnosis(

@@ -257,6 +257,7 @@ public final class StatusAggregator {
     long lagMillis = -1;
     long completeThroughMillis = Long.MAX_VALUE;
     int slowestPartition = 0;
+    List<Integer> laggingPartitions = new ArrayList<>();
     double repairedSum = 0;
     long replayWriteCount = 0;
     boolean replayLags = false;
@@ -279,6 +280,9 @@ public final class StatusAggregator {
       if (progress.lagMillis() > lagMillis) {
         lagMillis = progress.lagMillis();
         slowestPartition = partition;
+      }
+      if (progress.lagMillis() > LagForecaster.MAX_HEALTHY_LAG_MILLIS) {
+        laggingPartitions.add(partition);
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
       // Until its stream starts, a partition in a fullsync does not know its gap.
@@ -308,6 +312,7 @@ public final class StatusAggregator {
             lagMillis / 1000.0,
             Instant.ofEpochMilli(completeThroughMillis),
             slowestPartition,
+            laggingPartitions,
             repairedSum / partitionCount,
             catchUps.measureReplay(remoteSite, observation.backlog()),
             forecaster.diagnoseLag(remoteSite, observation));

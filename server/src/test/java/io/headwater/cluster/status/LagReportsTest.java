@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SiteStatus.LagCause;
 import io.headwater.cluster.model.SiteStatus.Progress;
 import io.headwater.replication.state.ReplicationStatus.State;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,6 +29,14 @@ class LagReportsTest {
 
   private static Progress createProgress(State state, LagCause cause) {
     return new Progress(
-        state, "", 15, Instant.EPOCH, 0, 1, null, new Diagnosis(cause, null, null, null, null));
+        state,
+        "",
+        15,
+        Instant.EPOCH,
+        0,
+        List.of(0),
+        1,
+        null,
+        new Diagnosis(cause, null, null, null, null));
   }
 }

@@ -62,6 +62,7 @@ class StatusAggregatorTest {
     assertThat(sink.path("state").asText()).isEqualTo("disconnected");
     assertThat(sink.path("lag_seconds").doubleValue()).isEqualTo(7.2);
     assertThat(sink.path("slowest_partition").asInt()).isEqualTo(1);
+    assertThat(sink.path("lagging_partitions").toString()).isEqualTo("[1]");
     assertThat(sink.has("pending_writes")).isFalse();
   }
 
