@@ -49,4 +49,5 @@ commands, and the sink is paused twice, so that it catches up. The keys and valu
 
 ## Not covered
 
-TLS on the client port, scripts and transactions stay cold. The effect on the compiler's share of a first catch-up was not measured.
+TLS on the client port, scripts and transactions stay cold. The effect on the compiler's share of a first catch-up was not measured. Nor was the latency of a restart under load.
+The figures precede the two rules for real load. On overloaded CPUs, a warm-up ran only about 1,000 writes, and a killed node was ready after 34 s.

@@ -26,6 +26,8 @@ so most of its rounds cost four probes and four replies.
 - A leader probes all voters only from eight entries per tick on.
 - It probes its neighbors on both sides instead of the next two voters. They probe it too, so a reply can share a message with a probe.
 
+`MajorityProbeTest` shows two probed followers instead of four. **No gain in CPU time is established:** two pairs on overloaded CPUs gave 39.2 and 41.5 µs per read before, and 38.4 and 42.7 after.
+
 ## Not built
 
 | Option | Reason |
