@@ -140,6 +140,10 @@ class Format2MigrationTest {
                 engines.openEngine(0).getValue(Family.RECORDS, RowKeys.encodeKey(KEYS.get(index))))
             .isEqualTo(MetadataRow.hasRecordRow(state.metadata()) ? state.record() : null);
       }
+      long recordBytes =
+          IntStream.range(0, KEYS.size())
+              .mapToLong(index -> createState(index).metadata().recordBytes())
+              .sum();
       RocksDatabase database = TestStores.getDatabase(engines, 0);
       ColumnFamilyHandle records = database.getHandle(Family.RECORDS);
       assertThat(TestStores.listTableFiles(database, Family.RECORDS))
@@ -147,7 +151,7 @@ class Format2MigrationTest {
       assertThat(database.getNativeDatabase().getPropertiesOfAllTables(records).values())
           .filteredOn(table -> table.getNumEntries() > table.getNumDeletions())
           .singleElement()
-          .satisfies(table -> assertThat(table.getCompressionName()).containsAnyOf("ZSTD", ";07;"));
+          .satisfies(table -> assertThat(table.getDataSize()).isLessThan(recordBytes * 7 / 10));
     }
   }
 
@@ -323,8 +327,11 @@ class Format2MigrationTest {
 
   /** Includes tombstones, inline records and expiry times. */
   private static KeyState createState(int index) {
-    // The second half is zero, because RocksDB stores a block that does not shrink uncompressed.
-    byte[] payload = Arrays.copyOf(createRecord(index, 5 * index), 10 * index);
+    byte[] payload = createRecord(index, 5 * index);
+    for (int offset = 0; offset < payload.length; offset++) {
+      // zstd halves such bytes, and LZ4 does not compress them.
+      payload[offset] &= 0xF;
+    }
     long expiryMillis = index % 7 == 0 ? 1000L * (index % 4) : Records.NO_EXPIRY;
     return KeyState.createState(
         KEYS.get(index),
