@@ -9,7 +9,7 @@ import java.util.List;
  *     concurrently.
  * @param full whether {@code inputs} has all files of {@code scope}
  * @param bottommost whether the family has no older version of any row of {@code inputs}
- * @param priority the job with the highest value runs first; from 1, writes are throttled
+ * @param priority the job with the highest value runs first; see {@link CompactionScheduler}
  */
 record CompactionJob(
     Scope scope,

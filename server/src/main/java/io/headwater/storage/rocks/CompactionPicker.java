@@ -51,6 +51,9 @@ final class CompactionPicker {
   /** The number of files in level 0 at which the pressure is 1. */
   static final int THROTTLE_LEVEL0_RUN_COUNT = 36;
 
+  /** With more files in level 0, the scheduler adds threads. */
+  private static final int ROUTINE_LEVEL0_RUN_COUNT = 13;
+
   /** The number of a slot group's runs at which the pressure is 1. */
   private static final int THROTTLE_GROUP_RUN_COUNT = 12;
 
@@ -179,7 +182,7 @@ final class CompactionPicker {
       List<TableFile> inputs, int outputLevel, boolean bottommost) {
     boolean full = inputs.size() == level0Files.size() && (outputLevel > 0 || bottommost);
     double priority =
-        Math.max(computeLevel0Pressure(), isRequested.test(Scope.LEVEL_0) ? REQUESTED_PRIORITY : 0);
+        Math.max(computeLevel0Priority(), isRequested.test(Scope.LEVEL_0) ? REQUESTED_PRIORITY : 0);
     return new CompactionJob(Scope.LEVEL_0, inputs, outputLevel, full, bottommost, priority);
   }
 
@@ -201,7 +204,7 @@ final class CompactionPicker {
         runCount++;
       }
       // Level 0 waits for this job.
-      priority = Math.max(priority, computeLevel0Pressure());
+      priority = Math.max(priority, computeLevel0Priority());
     }
     if (runCount > 0) {
       boolean full = runCount == runSizes.length;
@@ -217,6 +220,13 @@ final class CompactionPicker {
         (double) level0Files.size() / THROTTLE_LEVEL0_RUN_COUNT,
         (double) TableFile.sumBytes(level0Files)
             / (THROTTLE_LEVEL0_SIZE_FACTOR * policy.level0ByteLimit()));
+  }
+
+  /** Each further file slows every uncached read, which then leaves less CPU time for its merge. */
+  private double computeLevel0Priority() {
+    return Math.max(
+        computeLevel0Pressure(),
+        CompactionScheduler.ROUTINE_PRIORITY * level0Files.size() / ROUTINE_LEVEL0_RUN_COUNT);
   }
 
   private static double computeGroupPressure(RunStack stack) {

@@ -39,8 +39,9 @@ final class CompactionScheduler {
     this.executor = executor;
   }
 
+  /** On saturated CPUs, only more threads get compactions a larger share of the CPU time. */
   static int computeThreadCount(int coreCount) {
-    return Math.max(2, coreCount / 2);
+    return Math.max(2, coreCount);
   }
 
   void addSource(JobSource source) {
@@ -75,7 +76,7 @@ final class CompactionScheduler {
    * One move of level 0 makes dozens of jobs due, which need not take the requests' CPUs at once.
    */
   private int computeJobLimit(double priority) {
-    int routineJobCount = Math.max(1, maxJobCount / 4);
+    int routineJobCount = Math.max(1, maxJobCount / 8);
     double urgency =
         Math.clamp((priority - ROUTINE_PRIORITY) / (URGENT_PRIORITY - ROUTINE_PRIORITY), 0, 1);
     return routineJobCount + (int) Math.ceil(urgency * (maxJobCount - routineJobCount));

@@ -202,6 +202,8 @@ final class RocksOptions implements AutoCloseable {
             .setRateLimiter(addResource(writeRate.getLimiter()))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
+            // A client's read can queue behind this much: 2 ms of a disk with 250 MB/s.
+            .setCompactionReadaheadSize(512 << 10)
             .setMaxBackgroundFlushes(1)
             // The scheduler's jobs count toward this limit, and must leave one for STATE. Opening a
             // database grows the process's pool for STATE to the same size.

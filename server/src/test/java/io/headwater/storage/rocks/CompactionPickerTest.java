@@ -194,6 +194,20 @@ class CompactionPickerTest {
     assertThat(dueCount).isBetween(25L, 75L);
   }
 
+  @Test
+  void aBacklogInLevel0GetsAllThreadsLongBeforeWritesAreThrottled() {
+    List<TableFile> files =
+        IntStream.range(0, 21)
+            .mapToObj(index -> new TableFile("file-" + index, 0, 0, GROUP_COUNT - 1, 10, 1, 0))
+            .toList();
+
+    var plan =
+        CompactionPicker.pickJobs(new CompactionPolicy(12, 6, 10_000, 0.5, 1), files, _ -> false);
+
+    assertThat(plan.pressure()).isLessThan(0.6);
+    assertThat(plan.jobs().getFirst().priority()).isGreaterThan(0.8);
+  }
+
   private Map<Integer, Row> writeRows(
       Random random, int rowCount, int groupCount, int keysPerGroup, double deletionShare) {
     Map<Integer, Row> rows = new HashMap<>();

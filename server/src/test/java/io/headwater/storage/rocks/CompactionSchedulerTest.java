@@ -33,9 +33,9 @@ class CompactionSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1, 2", "0.5, 2", "0.6, 4", "0.8, 8", "10, 8"})
+  @CsvSource({"0.1, 2", "0.5, 2", "0.6, 7", "0.8, 16", "10, 16"})
   void addsThreadsAsTheBacklogGrows(double priority, int expectedJobCount) {
-    scheduler = new CompactionScheduler(8, startedJobs::add);
+    scheduler = new CompactionScheduler(16, startedJobs::add);
     addSource(Collections.nCopies(20, priority).toArray(Double[]::new));
 
     scheduler.startJobs();
