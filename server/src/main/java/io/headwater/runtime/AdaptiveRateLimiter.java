@@ -81,9 +81,9 @@ final class AdaptiveRateLimiter {
     return (long) bytesPerSecond;
   }
 
-  /** Returns whether requests take over twice the target, whatever their baseline. */
+  /** Returns whether requests are slow, and take over twice the target. */
   synchronized boolean isLatencyCritical() {
-    return latencyNanos > 2 * limits.targetReadLatency().toNanos();
+    return latencyNanos > 2 * limits.targetReadLatency().toNanos() && latencyNanos > getSlowNanos();
   }
 
   /** See {@link BackgroundExecutor#isOverloaded}. */

@@ -37,6 +37,16 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void latencyIsCriticalOnlyAboveItsBaseline() {
+    runSeconds(60, 20, false);
+    runSeconds(60, 22, true);
+    assertThat(limiter.isLatencyCritical()).isFalse();
+
+    runSeconds(1, 50, true);
+    assertThat(limiter.isLatencyCritical()).isTrue();
+  }
+
+  @Test
   void shortLatencySpikeDoesNotRaiseTheBaseline() {
     runSeconds(10, 100, false);
     runSeconds(25, 7, true);
