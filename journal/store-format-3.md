@@ -224,9 +224,8 @@ Rows are smaller for few active keys, but need each key's previous stamp. Chunks
 
 ## 8. `cluster_version`
 
-It is an integer in the site's metadata, and 1 in the first release with this format. Each build supports a range, which both handshakes exchange.
+It is an integer in the site's metadata; see [rolling upgrades](rolling-upgrades.md).
 
-- `upgrade finalize` raises it once every node supports the next value. A node then records it in `identity.json`, and an older build refuses that directory.
 - Only a leader decides to use a newer format. Its first such entry carries the value, which each replica stores in its format row. So transfers and backups carry it too.
 - A format that reaches other sites, such as a new record type, needs the value at every member site.
 - A later store migration may start only after `finalize`. This one precedes the mechanism, and stops each site once.

@@ -64,6 +64,7 @@ public final class Main {
           SwitchoverCommand.class,
           SinkCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           LostWritesCommand.class,
           KeyCommand.class,
           BackupCommand.class,

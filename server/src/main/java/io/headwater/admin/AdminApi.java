@@ -64,6 +64,13 @@ final class AdminApi {
         options ->
             options.getFlag("wait") ? operations.rebuildTrees() : operations.startTreeRebuild());
     addOperation(
+        "/v1/upgrade/finalize",
+        List.of("yes"),
+        options -> {
+          options.requireConfirmation("afterwards no node can go back to the earlier release");
+          return operations.finalizeUpgrade();
+        });
+    addOperation(
         "/v1/node/override-recovery",
         List.of("node", "yes"),
         options -> {

@@ -33,6 +33,7 @@ import io.headwater.cluster.operations.Procedures;
 import io.headwater.cluster.operations.ScrubScheduler;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.cluster.operations.SwitchoverCoordinator;
+import io.headwater.cluster.operations.UpgradeFinalizer;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.ControlMessage;
@@ -201,6 +202,8 @@ public final class ControlPlane {
     copyOperations.registerHandlers(server);
     HotKeyCollector.registerHandler(server, node);
     ForwardedScans.registerHandler(server, node.getKeyValueService());
+    var finalizer = new UpgradeFinalizer(sites);
+    finalizer.registerHandlers(server);
     operations =
         new SiteOperations(
             sites,
@@ -217,6 +220,7 @@ public final class ControlPlane {
                 new SinkMembership(sites, supervisor.getQueries())),
             dataOperations,
             copyOperations,
+            finalizer,
             switchover);
   }
 

@@ -13,6 +13,7 @@ import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
+import io.headwater.transport.ClusterVersionRange;
 import io.headwater.transport.Network;
 import io.headwater.wal.FileDisk;
 import io.headwater.wal.HighWaterMark;
@@ -226,6 +227,7 @@ public final class Node implements AutoCloseable {
       UnaryOperator<Network> decorator) {
     RaftConfig defaults = RaftConfig.DEFAULT;
     return new NodeResources(
+        ClusterVersionRange.SUPPORTED,
         new RaftConfig(
             defaults.log(),
             defaults.batchInterval(),

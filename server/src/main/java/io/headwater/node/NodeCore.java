@@ -103,6 +103,10 @@ public final class NodeCore implements KeyValueService {
             stored == null ? config.getNodeId() : stored.nodeId(),
             resources.network(),
             resources.logEnvironment().consensusScheduler());
+    mesh.getSiteGuard().setSupportedVersions(resources.supportedVersions());
+    if (stored != null) {
+      mesh.getSiteGuard().setClusterVersion(stored.document().clusterVersion());
+    }
     raftHost =
         new RaftHost(
             resources.raftConfig(),

@@ -6,6 +6,7 @@ import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.DelayMeter;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
+import io.headwater.transport.ClusterVersionRange;
 import io.headwater.transport.Network;
 import io.headwater.wal.LogEnvironment;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.random.RandomGenerator;
  * @param linkSchedulers creates a scheduler of {@code network} for a thread name
  */
 public record NodeResources(
+    ClusterVersionRange supportedVersions,
     RaftConfig raftConfig,
     LogEnvironment logEnvironment,
     NodeStore store,

@@ -7,6 +7,7 @@ import io.headwater.storage.NodeStore;
 import io.headwater.storage.migration.MigrationHost;
 import io.headwater.storage.migration.MigrationProgress;
 import io.headwater.storage.rocks.RocksEngineProvider;
+import io.headwater.transport.ClusterVersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a node's store, and reports its migration on the admin port. */
@@ -34,6 +35,10 @@ record StoreOpener(NodeConfig config, DataDirectory directory, AdminServer admin
   @Override
   public boolean isReplicated(byte @Nullable [] metadataHeader) {
     StoredMetadata stored = StoredMetadata.decodeHeader(metadataHeader, config.cluster().site());
+    if (stored != null) {
+      // A build that must not run here stops before it opens any partition.
+      ClusterVersionRange.SUPPORTED.requireVersion(stored.document().clusterVersion());
+    }
     int replicationFactor =
         stored == null
             ? config.cluster().replicationFactor()

@@ -4,20 +4,20 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 
-/**
- * The values of {@code cluster_version} at which a build can run. A node whose site has passed
- * {@code lowest} must send the site's value instead, so that an older build is refused.
- */
+/** The values of {@code cluster_version} at which a node can run (journal/rolling-upgrades.md). */
 public record ClusterVersionRange(int lowest, int highest) {
   public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(1, 1);
 
-  /** Reads the range of a handshake, and throws if it shares no value with {@link #SUPPORTED}. */
-  public static void checkHandshake(ByteReader reader) {
-    var offered = new ClusterVersionRange(reader.readVarintAsInt(), reader.readVarintAsInt());
-    if (Math.max(offered.lowest, SUPPORTED.lowest) > Math.min(offered.highest, SUPPORTED.highest)) {
+  public static ClusterVersionRange readFrom(ByteReader reader) {
+    return new ClusterVersionRange(reader.readVarintAsInt(), reader.readVarintAsInt());
+  }
+
+  /** Throws if the range that a handshake has {@code offered} shares no value with this one. */
+  public void requireOverlap(ClusterVersionRange offered) {
+    if (Math.max(offered.lowest, lowest) > Math.min(offered.highest, highest)) {
       throw new MalformedDataException(
           "incompatible releases: a node that supports cluster_version %s cannot connect to a node that supports %s; see docs/upgrade.md"
-              .formatted(offered, SUPPORTED));
+              .formatted(offered, this));
     }
   }
 

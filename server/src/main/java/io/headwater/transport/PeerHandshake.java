@@ -17,13 +17,18 @@ import io.headwater.transport.PeerNetwork.Channel;
  * </pre>
  */
 record PeerHandshake(
-    String siteName, int senderNodeId, int receiverNodeId, Channel channel, long siteId) {
+    ClusterVersionRange clusterVersions,
+    String siteName,
+    int senderNodeId,
+    int receiverNodeId,
+    Channel channel,
+    long siteId) {
   private static final int MAGIC = 0x48575052;
   private static final int FORMAT_VERSION = 5;
 
   @SuppressWarnings("EnumOrdinal") // Reordering the channels requires a new FORMAT_VERSION.
   byte[] encode() {
-    return ClusterVersionRange.SUPPORTED
+    return clusterVersions
         .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
         .writeString(siteName)
         .writeVarint(senderNodeId)
@@ -40,7 +45,7 @@ record PeerHandshake(
       throw new MalformedDataException("this is a peer_address; expected a peer handshake");
     }
     reader.readFormatVersion("peer handshake", FORMAT_VERSION);
-    ClusterVersionRange.checkHandshake(reader);
+    var clusterVersions = ClusterVersionRange.readFrom(reader);
     String siteName = reader.readString();
     int senderNodeId = reader.readVarintAsInt();
     int receiverNodeId = reader.readVarintAsInt();
@@ -50,6 +55,11 @@ record PeerHandshake(
     }
     long siteId = reader.readLong();
     return new PeerHandshake(
-        siteName, senderNodeId, receiverNodeId, Channel.values()[channelIndex], siteId);
+        clusterVersions,
+        siteName,
+        senderNodeId,
+        receiverNodeId,
+        Channel.values()[channelIndex],
+        siteId);
   }
 }

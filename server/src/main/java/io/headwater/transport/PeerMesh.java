@@ -109,6 +109,11 @@ public final class PeerMesh implements PeerNetwork {
     return siteGuard;
   }
 
+  @Override
+  public ClusterVersionRange getClusterVersions() {
+    return siteGuard.getClusterVersions();
+  }
+
   /**
    * Sets the function that answers the payload of {@link #queryNode}; called on the consensus
    * scheduler.
@@ -212,7 +217,13 @@ public final class PeerMesh implements PeerNetwork {
               scheduler,
               peer.address,
               () ->
-                  new PeerHandshake(siteName, localNodeId, nodeId, channel, siteGuard.getSiteId()),
+                  new PeerHandshake(
+                      getClusterVersions(),
+                      siteName,
+                      localNodeId,
+                      nodeId,
+                      channel,
+                      siteGuard.getSiteId()),
               MAX_QUEUED_BYTES,
               () -> siblings.forEach(PeerSender::closeIfIdle),
               refusal -> refusals.put(nodeId, refusal));

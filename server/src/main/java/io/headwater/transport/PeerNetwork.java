@@ -28,6 +28,11 @@ public interface PeerNetwork {
 
   int getLocalNodeId();
 
+  /** Returns the range that this node's handshakes offer, to other sites too. */
+  default ClusterVersionRange getClusterVersions() {
+    return ClusterVersionRange.SUPPORTED;
+  }
+
   /**
    * Returns whether {@link Channel#FORWARD} is known to fail towards {@code nodeId}. Thread-safe.
    */

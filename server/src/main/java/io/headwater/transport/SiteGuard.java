@@ -7,7 +7,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Refuses the nodes of a site that has this site's name but was created separately. The Raft logs
  * of two such sites have different entries at equal terms and indexes, so they must never exchange
- * messages. Public methods are thread-safe; the others run on the consensus scheduler.
+ * messages. It also refuses builds that cannot run at the site's {@code cluster_version}. Public
+ * methods are thread-safe; the others run on the consensus scheduler.
  */
 public final class SiteGuard {
   /** The site identifier of a node that has not joined a site yet. */
@@ -19,6 +20,8 @@ public final class SiteGuard {
   private static final int CONFLICT_TIMEOUT_TICKS = 80;
 
   private volatile long siteId = NO_SITE_ID;
+  private volatile ClusterVersionRange supportedVersions = ClusterVersionRange.SUPPORTED;
+  private volatile int clusterVersion;
   private volatile boolean conflict;
   private int ticksSinceRefusal;
 
@@ -26,6 +29,23 @@ public final class SiteGuard {
 
   public void setSiteId(long value) {
     siteId = value;
+  }
+
+  /** Returns the site's {@code cluster_version}, as far as known, and the highest of this build. */
+  public ClusterVersionRange getClusterVersions() {
+    return new ClusterVersionRange(
+        Math.max(clusterVersion, supportedVersions.lowest()), supportedVersions.highest());
+  }
+
+  /** Call this before the first connection. */
+  public void setSupportedVersions(ClusterVersionRange supported) {
+    supportedVersions = supported;
+  }
+
+  /** Throws if this build cannot run at {@code value}. */
+  public void setClusterVersion(int value) {
+    supportedVersions.requireVersion(value);
+    clusterVersion = value;
   }
 
   /** Returns whether a node was refused within the last 10 s. */
@@ -37,8 +57,9 @@ public final class SiteGuard {
     return siteId;
   }
 
-  /** Throws {@link MalformedDataException} if the sender has joined another site. */
+  /** Throws {@link MalformedDataException} for an incompatible build or another site. */
   void checkHandshake(PeerHandshake offered) {
+    getClusterVersions().requireOverlap(offered.clusterVersions());
     if (siteId == NO_SITE_ID || offered.siteId() == NO_SITE_ID || offered.siteId() == siteId) {
       return;
     }

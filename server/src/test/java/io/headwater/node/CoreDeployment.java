@@ -24,6 +24,7 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.simulation.Simulator;
 import io.headwater.storage.EngineNodeStore;
+import io.headwater.transport.ClusterVersionRange;
 import io.headwater.transport.Network;
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
@@ -49,6 +50,9 @@ final class CoreDeployment {
 
   /** A node's disks and its current process. */
   static final class Host {
+    /** Those of the build that the next start runs. */
+    ClusterVersionRange supportedVersions = ClusterVersionRange.SUPPORTED;
+
     SimulatedDisk disk = new SimulatedDisk();
     final SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
     SimulatedProcess process;
@@ -172,6 +176,7 @@ final class CoreDeployment {
         new NodeCore(
             NodeConfig.parse(getConfigText(name), Path.of("/simulated/node.toml")),
             new NodeResources(
+                host.supportedVersions,
                 RAFT_CONFIG,
                 new LogEnvironment(
                     host.disk,

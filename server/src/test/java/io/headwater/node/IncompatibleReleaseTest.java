@@ -2,13 +2,9 @@ package io.headwater.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
-import io.headwater.cluster.metadata.StoredMetadata;
-import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.config.Addresses;
 import io.headwater.config.NodeConfig;
@@ -65,17 +61,6 @@ class IncompatibleReleaseTest {
         .allSatisfy(
             refusal -> assertThat(refusal).contains("cluster_version 2 to 3", "supports 1 to 1"));
     assertThat(deployment.getStatus("a-1").clusterVersion()).isOne();
-  }
-
-  @Test
-  void refusesToStartInASiteWithAHigherClusterVersion() {
-    var store = deployment.hosts.get("a-1").store;
-    ObjectNode stored = Json.MAPPER.valueToTree(StoredMetadata.loadFrom(store, "a"));
-    stored.withObjectProperty("document").put("cluster_version", 2);
-    Json.MAPPER.convertValue(stored, StoredMetadata.class).saveTo(store, () -> {});
-
-    assertThatThrownBy(() -> StoredMetadata.loadFrom(store, "a"))
-        .hasMessageContainingAll("cluster_version=2", "supports 1 to 1");
   }
 
   @Test

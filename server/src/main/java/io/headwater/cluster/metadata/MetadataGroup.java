@@ -162,6 +162,8 @@ public final class MetadataGroup {
             : candidate.siteId() != document.siteId())) {
       return;
     }
+    // This stops a node that went back to an earlier build during `upgrade finalize`.
+    context.network().getSiteGuard().setClusterVersion(candidate.clusterVersion());
     if (candidate.epoch() != document.epoch()) {
       LOGGER.info(
           "epoch={} source={}", Epochs.formatEpoch(candidate.epoch()), candidate.sourceSite());

@@ -7,7 +7,6 @@ import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionStore;
-import io.headwater.transport.ClusterVersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +36,7 @@ public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> pa
     }
     var reader = new ByteReader(header);
     if (reader.readFormatVersion("stored metadata", 1, FORMAT_VERSION) == FORMAT_VERSION) {
-      var current = Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
-      ClusterVersionRange.SUPPORTED.requireVersion(current.document().clusterVersion());
-      return current;
+      return Json.decodeValue(reader.readSizedBytes(), StoredMetadata.class);
     }
     var stored = Json.decodeValue(reader.readSizedBytes(), MetadataMigration.StoredDocument.class);
     return new StoredMetadata(

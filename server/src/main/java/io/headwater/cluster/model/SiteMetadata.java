@@ -37,8 +37,8 @@ public record SiteMetadata(
     @Nullable Drain drain,
     @Nullable WaitCause waitCause,
     @Nullable PromotionReport promotion) {
-  /** The cluster version of a site that this release creates. */
-  public static final int CLUSTER_VERSION = ClusterVersionRange.SUPPORTED.highest();
+  /** The cluster version of an empty site, which may join a deployment with older builds. */
+  public static final int CLUSTER_VERSION = ClusterVersionRange.SUPPORTED.lowest();
 
   /** A switchover's pause of writes, which ends by itself after {@code timeoutMillis}. */
   public record Drain(long drainId, String target, int coordinatorNodeId, long timeoutMillis) {}
@@ -297,6 +297,22 @@ public record SiteMetadata(
         value,
         siteId,
         clusterVersion,
+        layout,
+        epochs,
+        membership,
+        voterState,
+        sites,
+        sinks,
+        drain,
+        waitCause,
+        promotion);
+  }
+
+  public SiteMetadata raiseClusterVersion(int value) {
+    return new SiteMetadata(
+        revision,
+        siteId,
+        Math.max(clusterVersion, value),
         layout,
         epochs,
         membership,

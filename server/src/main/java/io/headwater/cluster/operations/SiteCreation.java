@@ -147,8 +147,10 @@ public final class SiteCreation {
         .updateDocument(
             current ->
                 current.epoch() == Epochs.NONE && current.sourceSite().equals(site)
-                    ? current.createDeployment(
-                        EpochRecord.create(firstEpoch, site, nowMillis, /* forced= */ false))
+                    ? current
+                        .createDeployment(
+                            EpochRecord.create(firstEpoch, site, nowMillis, /* forced= */ false))
+                        .raiseClusterVersion(context.network().getClusterVersions().highest())
                     : current)
         .thenCompose(
             document ->

@@ -96,6 +96,7 @@ public final class SiteOperations {
 
   private final SiteContext sites;
   private final SiteQueries queries;
+  private final UpgradeFinalizer finalizer;
   private final ControlContext context;
   private final MetadataGroup group;
   private final MetadataClient metadata;
@@ -119,12 +120,14 @@ public final class SiteOperations {
       MembershipOperations membership,
       DataOperations dataOperations,
       CopyOperations copyOperations,
+      UpgradeFinalizer finalizer,
       SwitchoverCoordinator switchover) {
     this.switchover = switchover;
     this.copyOperations = copyOperations;
     this.dataOperations = dataOperations;
     this.membership = membership;
     this.sites = sites;
+    this.finalizer = finalizer;
     this.queries = queries;
     context = sites.control();
     group = sites.group();
@@ -205,6 +208,11 @@ public final class SiteOperations {
   /** Recomputes the hash trees of all replicas from their stored values, and completes then. */
   public CompletableFuture<RebuildReport> rebuildTrees() {
     return context.runOperation(this::awaitRebuild);
+  }
+
+  /** See {@link UpgradeFinalizer}. */
+  public CompletableFuture<UpgradeFinalizer.FinalizeReport> finalizeUpgrade() {
+    return finalizer.finalizeUpgrade();
   }
 
   /** Starts {@link #rebuildTrees}. */

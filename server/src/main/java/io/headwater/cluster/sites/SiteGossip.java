@@ -159,6 +159,11 @@ public final class SiteGossip {
       }
       result = rules.abandonUnwrittenDeployment(result, message.report(), partitions);
       result = mergeAddresses(rules.mergeReport(result, message.report()), message.sender());
+      int clusterVersion = message.report().clusterVersion();
+      if (message.report().site().equals(result.sourceSite())
+          && clusterVersion <= context.control().network().getClusterVersions().highest()) {
+        result = result.raiseClusterVersion(clusterVersion);
+      }
     }
     return result;
   }

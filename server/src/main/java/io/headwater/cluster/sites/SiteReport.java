@@ -15,6 +15,7 @@ import java.util.Objects;
 public record SiteReport(
     String site,
     long incarnation,
+    int clusterVersion,
     EpochState epochs,
     SiteMembership membership,
     VoterState voterState,
@@ -33,6 +34,7 @@ public record SiteReport(
     return new SiteReport(
         site,
         document.siteId(),
+        document.clusterVersion(),
         document.epochs(),
         document.membership(),
         document.voterState(),

@@ -66,6 +66,7 @@ final class Gateway {
   }
 
   private SiteContext validateHandshake(Handshake handshake) {
+    node.clusterVersions().get().requireOverlap(handshake.clusterVersions());
     LinkConfig config = node.config();
     if (!handshake.gatewaySite().equals(config.siteName())) {
       throw new MalformedDataException(

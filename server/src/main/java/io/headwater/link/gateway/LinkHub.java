@@ -75,6 +75,7 @@ public final class LinkHub {
         new NodeContext(
             config,
             peers.getLocalNodeId(),
+            peers::getClusterVersions,
             network,
             clock,
             ioScheduler,

@@ -40,9 +40,14 @@ final class LinkProtocol {
   private static final int FORMAT_VERSION = 5;
 
   /** The first message of a connection; {@code relay} enables reports and references. */
-  record Handshake(String senderSite, String gatewaySite, int partitionCount, boolean relay) {
+  record Handshake(
+      ClusterVersionRange clusterVersions,
+      String senderSite,
+      String gatewaySite,
+      int partitionCount,
+      boolean relay) {
     byte[] encode() {
-      return ClusterVersionRange.SUPPORTED
+      return clusterVersions
           .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
           .writeString(senderSite)
           .writeString(gatewaySite)
@@ -57,9 +62,12 @@ final class LinkProtocol {
         throw new MalformedDataException("this is a link_address; expected a link handshake");
       }
       reader.readFormatVersion("link handshake", FORMAT_VERSION);
-      ClusterVersionRange.checkHandshake(reader);
       return new Handshake(
-          reader.readString(), reader.readString(), reader.readVarintAsInt(), reader.readBoolean());
+          ClusterVersionRange.readFrom(reader),
+          reader.readString(),
+          reader.readString(),
+          reader.readVarintAsInt(),
+          reader.readBoolean());
     }
   }
 

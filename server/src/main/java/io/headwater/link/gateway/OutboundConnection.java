@@ -103,7 +103,11 @@ final class OutboundConnection implements Network.Listener {
     String siteName = site.name();
     handshake =
         new LinkProtocol.Handshake(
-            config.siteName(), siteName, config.partitionCount(), config.isRelaySite(siteName));
+            node.clusterVersions().get(),
+            config.siteName(),
+            siteName,
+            config.partitionCount(),
+            config.isRelaySite(siteName));
     connection.send(handshake.encode());
   }
 

@@ -80,6 +80,7 @@ final class AdmissionRulesTest {
         new SiteReport(
             "c",
             FORMER_INCARNATION,
+            joining.clusterVersion(),
             joining.epochs(),
             joining.membership(),
             VoterState.create(/* voter= */ true).withWaitCause(cause),
@@ -135,6 +136,7 @@ final class AdmissionRulesTest {
     return new SiteReport(
         site,
         incarnation,
+        source.clusterVersion(),
         source.epochs(),
         source.membership(),
         VoterState.create(voter),

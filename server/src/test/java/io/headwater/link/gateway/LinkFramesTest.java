@@ -1,5 +1,6 @@
 package io.headwater.link.gateway;
 
+import static io.headwater.transport.ClusterVersionRange.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 /** The routes and references in the frames of a relay connection. */
 class LinkFramesTest {
   private static final LinkProtocol.Handshake HANDSHAKE =
-      new LinkProtocol.Handshake("a", "b", 4, true);
+      new LinkProtocol.Handshake(SUPPORTED, "a", "b", 4, true);
 
   @AutoClose private final LinkFrameEncoder encoder = new LinkFrameEncoder(HANDSHAKE);
   @AutoClose private final LinkFrameDecoder decoder = new LinkFrameDecoder(HANDSHAKE, true);

@@ -1,5 +1,6 @@
 package io.headwater.link.gateway;
 
+import static io.headwater.transport.ClusterVersionRange.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.link.Packet;
@@ -212,11 +213,13 @@ class LinkHubTest {
   @Test
   void refusesHandshakeWithTheCause() {
     int count = SimulatedSites.PARTITION_COUNT;
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "x", count, false).encode()))
+    assertThat(
+            sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "x", count, false).encode()))
         .contains("this is site b", "expected site x");
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("x", "b", count, false).encode()))
+    assertThat(
+            sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count, false).encode()))
         .contains("does not list site x");
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake("a", "b", 3, false).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "b", 3, false).encode()))
         .contains("partition_count is 120 at site b but 3 at site a");
     assertThat(sendUntilClosed(new byte[20])).contains("expected a link handshake");
   }
@@ -225,8 +228,8 @@ class LinkHubTest {
   void reportsAnUnlistedSiteWhileItDials() {
     LinkHub hub = sites.getNode("b1").hub();
     int count = SimulatedSites.PARTITION_COUNT;
-    sendUntilClosed(new LinkProtocol.Handshake("x", "b", count, false).encode());
-    sendUntilClosed(new LinkProtocol.Handshake("y", "z", count, false).encode());
+    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count, false).encode());
+    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "y", "z", count, false).encode());
     assertThat(hub.getUnlistedSites()).containsExactly("x");
 
     simulator.runFor(Duration.ofSeconds(31));
@@ -236,7 +239,8 @@ class LinkHubTest {
   @Test
   void malformedInputClosesOnlyItsConnection() {
     byte[] handshake =
-        new LinkProtocol.Handshake("a", "b", SimulatedSites.PARTITION_COUNT, false).encode();
+        new LinkProtocol.Handshake(SUPPORTED, "a", "b", SimulatedSites.PARTITION_COUNT, false)
+            .encode();
     byte[] badFrame = {-1, -1, -1};
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(badFrame, 0, badFrame.length));
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(new byte[0], 0, 0));

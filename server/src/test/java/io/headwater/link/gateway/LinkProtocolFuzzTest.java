@@ -1,6 +1,7 @@
 package io.headwater.link.gateway;
 
 import static io.headwater.binary.ParserFuzzer.fuzzParser;
+import static io.headwater.transport.ClusterVersionRange.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteReader;
@@ -28,7 +29,7 @@ class LinkProtocolFuzzTest {
           assertThat(Handshake.decode(handshake.encode())).isEqualTo(handshake);
           return handshake.senderSite().length();
         },
-        new Handshake("site-a", "site-b", 256, false).encode());
+        new Handshake(SUPPORTED, "site-a", "site-b", 256, false).encode());
   }
 
   @Test

@@ -1,0 +1,18 @@
+# Rolling upgrades
+
+**Problem.** Every upgrade stopped each site once, and only a backup led back. The handshakes already carried a range of `cluster_version`, but nothing could raise a site's value, or act on it.
+
+**Decision.** One value per site, in its metadata. `upgrade finalize` asks every node of every site for its highest value, and raises the source's if all agree. Sinks copy it from the source's reports.
+So a value at any site implies that all sites supported it, and a format that crosses the link needs no second negotiation.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Finalize per site? | Once, at the source | A sink can become the source, and its log entries reach the others. Each new format would have to check every site's value. |
+| The value of an empty site | The build's lowest; `create` sets the highest | The highest everywhere, as before: a sink that was reinstalled with the new build would have refused the old source. |
+| Whose report raises a sink? | Only its source's | Any site's: a site that was created by mistake would end the way back for all. |
+| A node that goes back between the check and the commit | It stops when it learns the value, and needs the new build | Two phases, in which each node first stores a promise. They only turn one refusal into another. |
+| Dead and evacuated nodes | Ignored, and refused by the handshake when they return | Waiting for them would block an upgrade during the loss of a zone. |
+| Where a node records the value | Its stored metadata, which is read before any partition opens | `identity.json`, as first planned, would be a second copy. |
+
+**Tests.** `node.RollingUpgradeTest` runs three simulated sites. `system.RollingUpgradeTest` compiles a second build, whose metadata log has another entry format from the next value on, and upgrades real processes under load.
+No release has a second value yet, so the partitions do not receive it; the first new format of theirs must add it to `SiteDirective`. The random simulation and `check` do not upgrade.
