@@ -103,7 +103,8 @@ final class NodeThreads implements AutoCloseable {
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
     backgroundExecutor =
         new ThrottledBackgroundExecutor(
-            Math.clamp(cores - 1L, 1, 4),
+            // They mostly wait for the disk or a CPU, and the rate limit bounds their work.
+            Math.clamp(2L * (cores - 1), 1, 16),
             new Limits(
                 Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,

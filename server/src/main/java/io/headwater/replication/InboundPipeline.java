@@ -20,6 +20,7 @@ import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.replication.stream.RepairTarget;
 import io.headwater.replication.stream.StatementApplier;
 import io.headwater.runtime.HeapBudget;
+import io.headwater.storage.KeyReads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -59,6 +60,12 @@ final class InboundPipeline {
 
   /** With one entry at a time, the commit latency would limit a replay (journal/link-use.md). */
   private static final int MAX_UNAPPLIED_ENTRIES = 6;
+
+  /**
+   * The keys of the next packets are loaded while earlier ones are evaluated. One step covers at
+   * least a packet and then up to this many statements (journal/repair-pipeline.md).
+   */
+  private static final int MAX_PREFETCHED_STATEMENTS = 256;
 
   /** Each statement with the key at the same index. */
   private record KeyedStatements(List<Key> keys, List<Statement> statements) {}
@@ -101,10 +108,10 @@ final class InboundPipeline {
 
   private long admittedOffset = -1;
 
-  /** The last packet whose keys were prefetched, and the completion of that. */
+  /** The last packet whose keys are being loaded, and the last whose keys are loaded. */
   private long prefetchedOffset = -1;
 
-  private CompletableFuture<Void> prefetch = CompletableFuture.completedFuture(null);
+  private long loadedOffset = -1;
 
   /** Set when the sink has a gap that the source does not know of. The next session tells it. */
   private boolean failed;
@@ -264,11 +271,15 @@ final class InboundPipeline {
       long offset = next.packet.offset();
       if (chargedOffset < offset) {
         chargedOffset = offset;
+        // Without a delay to wait for, the way through a background thread would limit the replay.
+        admittedOffset = scope.isThrottled() ? admittedOffset : offset;
         scope.awaitRateLimit(
             next.packet.statements().size() * StatementApplier.THROTTLED_BYTES_PER_KEY,
             () -> {
-              admittedOffset = offset;
-              processInbox();
+              if (admittedOffset < offset) {
+                admittedOffset = offset;
+                processInbox();
+              }
             });
       }
       return admittedOffset == offset && tryLoadKeys(next);
@@ -284,15 +295,45 @@ final class InboundPipeline {
 
   /** Returns whether the keys of {@code next} are loaded; otherwise resumes once they are. */
   private boolean tryLoadKeys(Received next) {
-    if (prefetchedOffset < next.packet.offset() && context.getStore().isReadingFromDevice()) {
-      prefetchedOffset = next.packet.offset();
-      KeyedStatements listed = listStatements(next);
-      prefetch = context.getStore().prefetchKeys(applier.listReads(listed.keys, listed.statements));
-      if (!prefetch.isDone()) {
-        var _ = prefetch.thenRun(() -> scope.executeTask(this::processInbox));
+    long offset = next.packet.offset();
+    if (prefetchedOffset == loadedOffset && context.getStore().isReadingFromDevice()) {
+      startPrefetch();
+    }
+    return offset <= loadedOffset || prefetchedOffset == loadedOffset;
+  }
+
+  /** Loads the keys of further packets, unless enough loaded ones await their evaluation. */
+  private void startPrefetch() {
+    var reads = new KeyReads();
+    int loadedCount = 0;
+    int addedCount = 0;
+    for (Received received : inbox) {
+      if (Math.max(loadedCount, addedCount) >= MAX_PREFETCHED_STATEMENTS) {
+        break;
+      }
+      if (received.packet.offset() <= loadedOffset) {
+        loadedCount += 1 + received.packet.statements().size();
+        continue;
+      }
+      addedCount += 1 + received.packet.statements().size();
+      prefetchedOffset = received.packet.offset();
+      if (received.hasChanges()) {
+        KeyedStatements listed = listStatements(received);
+        applier.addReads(listed.keys, listed.statements, reads);
       }
     }
-    return prefetch.isDone();
+    CompletableFuture<Void> prefetch =
+        addedCount == 0 ? null : context.getStore().prefetchKeys(reads);
+    if (prefetch == null || prefetch.isDone()) {
+      loadedOffset = prefetchedOffset;
+    } else {
+      var _ = prefetch.thenRun(() -> scope.executeTask(this::finishPrefetch));
+    }
+  }
+
+  private void finishPrefetch() {
+    loadedOffset = prefetchedOffset;
+    processInbox();
   }
 
   private KeyedStatements listStatements(Received received) {

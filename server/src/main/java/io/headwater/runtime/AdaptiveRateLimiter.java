@@ -13,6 +13,7 @@ final class AdaptiveRateLimiter {
 
   private static final int PERIODS_PER_BASELINE_SAMPLE = 5;
   private static final long MAX_BURST_NANOS = 10_000_000;
+  private static final long MAX_ADVANCE_NANOS = 2 * MAX_BURST_NANOS;
 
   /** The factors of one adjustment, if requests are fast, slow or very slow. */
   private record Factors(double fast, double slow, double verySlow) {}
@@ -54,6 +55,7 @@ final class AdaptiveRateLimiter {
   private final Clock clock;
   private double bytesPerSecond;
   private double measuredBytesPerSecond;
+  private double meanTaskBytes;
   private long nextStartNanos;
   private long periodStartNanos;
   private long periodBytes;
@@ -77,6 +79,36 @@ final class AdaptiveRateLimiter {
     return nextStartNanos - clock.getNanoTime();
   }
 
+  /**
+   * Returns -1 if the next task must wait. Otherwise it charges the time of an average task in
+   * advance, so that waiting threads do not all start at once, and returns that time.
+   */
+  synchronized long tryStartTask() {
+    if (getDelayNanos() > 0) {
+      return -1;
+    }
+    long advanceNanos = Math.min((long) (meanTaskBytes * 1e9 / bytesPerSecond), MAX_ADVANCE_NANOS);
+    delayNextStart(advanceNanos);
+    return advanceNanos;
+  }
+
+  /**
+   * Records that a task has read {@code byteCount} bytes.
+   *
+   * @param advanceNanos the result of its {@link #tryStartTask}
+   * @param catchUp whether it may be slowed below the minimum rate
+   */
+  synchronized void finishTask(long advanceNanos, long byteCount, boolean catchUp) {
+    delayNextStart(recordBytes(byteCount, catchUp) - advanceNanos);
+    if (byteCount > 0) {
+      meanTaskBytes += (byteCount - meanTaskBytes) / 8;
+    }
+  }
+
+  private void delayNextStart(long nanos) {
+    nextStartNanos = Math.max(nextStartNanos, clock.getNanoTime() - MAX_BURST_NANOS) + nanos;
+  }
+
   synchronized long getBytesPerSecond() {
     return (long) bytesPerSecond;
   }
@@ -96,18 +128,12 @@ final class AdaptiveRateLimiter {
     followerOverloaded = true;
   }
 
-  /**
-   * Records that a task has read {@code byteCount} bytes.
-   *
-   * @param catchUp whether it may be slowed below the minimum rate
-   */
-  synchronized void chargeBytes(long byteCount, boolean catchUp) {
+  /** Returns the time that {@code byteCount} takes at the current rate. */
+  private long recordBytes(long byteCount, boolean catchUp) {
     double rate = catchUp ? bytesPerSecond : Math.max(bytesPerSecond, getMinBytesPerSecond());
     periodBytes += byteCount;
     catchingUp = byteCount > 0 ? catchUp : catchingUp;
-    nextStartNanos =
-        Math.max(nextStartNanos, clock.getNanoTime() - MAX_BURST_NANOS)
-            + (long) (byteCount * 1e9 / rate);
+    return (long) (byteCount * 1e9 / rate);
   }
 
   /** Returns whether the next {@link #finishPeriod} depends on the saturation. */

@@ -35,6 +35,11 @@ public interface BackgroundExecutor {
     return false;
   }
 
+  /** Returns whether a task that is submitted now would wait for the rate limit. */
+  default boolean isThrottling() {
+    return false;
+  }
+
   /** Slows background work, because a node that applies this node's entries is overloaded. */
   default void yieldToFollower() {}
 }

@@ -105,6 +105,11 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   }
 
   @Override
+  public boolean isThrottling() {
+    return limiter.getDelayNanos() > 0;
+  }
+
+  @Override
   public void yieldToFollower() {
     limiter.yieldToFollower();
   }
@@ -165,16 +170,16 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private void runThrottled(LongSupplier task, boolean catchUp) {
     while (!threads.isShutdown()) {
-      long delayNanos = limiter.getDelayNanos();
-      if (delayNanos <= 0) {
+      long advanceNanos = limiter.tryStartTask();
+      if (advanceNanos >= 0) {
         try {
-          RequestBudget.runTask(() -> limiter.chargeBytes(task.getAsLong(), catchUp));
+          RequestBudget.runTask(() -> limiter.finishTask(advanceNanos, task.getAsLong(), catchUp));
         } catch (Throwable failure) {
           fatalErrorHandler.accept(failure);
         }
         return;
       }
-      LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
+      LockSupport.parkNanos(Math.min(limiter.getDelayNanos(), MAX_PARK_NANOS));
     }
   }
 }

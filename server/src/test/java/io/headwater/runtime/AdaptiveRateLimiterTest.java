@@ -161,6 +161,18 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void waitingThreadsDoNotAllStartAtOnce() {
+    runSeconds(60, 2, false);
+    for (int count = 0; count < 20; count++) {
+      limiter.finishTask(0, 64 << 10, /* catchUp= */ true);
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(limiter.tryStartTask()).isPositive();
+    assertThat(limiter.tryStartTask()).isNegative();
+  }
+
+  @Test
   void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
     runSeconds(60, 0, false);
     for (int period = 0; period < 20; period++) {
@@ -183,7 +195,7 @@ class AdaptiveRateLimiterTest {
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
     simulator.runFor(Duration.ofSeconds(1));
 
-    limiter.chargeBytes(LIMITS.minBytesPerSecond(), /* catchUp= */ false);
+    limiter.finishTask(0, LIMITS.minBytesPerSecond(), /* catchUp= */ false);
 
     assertThat(limiter.getDelayNanos()).isCloseTo(1_000_000_000, withinPercentage(2));
   }
@@ -206,7 +218,7 @@ class AdaptiveRateLimiterTest {
   }
 
   private void runPeriod(int readLatencyMillis, long byteCount) {
-    limiter.chargeBytes(byteCount, /* catchUp= */ true);
+    limiter.finishTask(0, byteCount, /* catchUp= */ true);
     simulator.runFor(Duration.ofMillis(AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS));
     limiter.finishPeriod(Duration.ofMillis(readLatencyMillis).toNanos(), saturated);
   }

@@ -28,6 +28,11 @@ final class RateLimitedExecutor implements BackgroundExecutor {
     }
   }
 
+  @Override
+  public boolean isThrottling() {
+    return running;
+  }
+
   private void runNextTask() {
     running = !tasks.isEmpty();
     if (running) {

@@ -56,7 +56,13 @@ final class RepairSender {
   private static final int MIN_REQUESTED_CHUNKS = 8;
 
   static final int MAX_REQUESTED_CHUNKS = 64;
-  private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(750);
+  private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(1500);
+
+  /**
+   * While the link has spare capacity, a session reads this many chunks at once. With one, each
+   * wait for the disk or for another thread would add to its time (journal/repair-pipeline.md).
+   */
+  private static final int MAX_LOADING_CHUNKS = 4;
 
   /**
    * A sink's record gives a smaller delta than its signatures, and travels in the idle direction.
@@ -143,7 +149,9 @@ final class RepairSender {
   private int listedKeyCount;
   private long requestedBytes;
   private long lastRequestId;
-  private boolean loading;
+  private int loadingCount;
+  private long loadingBytes;
+  private boolean awaitingAdmission;
 
   RepairSender(
       LeaderContext context,
@@ -285,25 +293,39 @@ final class RepairSender {
       requestVersions(cutChunk());
     }
     Request request = requestedChunks.peek();
-    if (!loading
+    if (!awaitingAdmission
         && request != null
         && request.keyVersions != null
+        && (loadingCount == 0 || allowsConcurrentLoad(request.chunk))
         && window.hasCapacity(SiteLink.Traffic.REPAIR)
         && memory.tryReserve(
             getChunkBytes(request.chunk), () -> window.getScope().executeTask(onProgress))) {
-      loading = true;
+      awaitingAdmission = true;
       List<SinkMessage.SinkKeyVersion> keyVersions = request.keyVersions;
       window
           .getScope()
           .requestReadAdmission(
               () -> {
+                awaitingAdmission = false;
                 // The sessions that were admitted earlier may have used the capacity.
-                loading = window.hasCapacity(SiteLink.Traffic.REPAIR);
-                if (loading) {
+                if (window.hasCapacity(SiteLink.Traffic.REPAIR)) {
                   loadChunk(requestedChunks.remove(), keyVersions);
+                  advanceRepairs();
                 }
               });
     }
+  }
+
+  /**
+   * A frozen stream would not keep the chunks in order, and throttled ones would stop the stream
+   * for longer.
+   */
+  private boolean allowsConcurrentLoad(Chunk chunk) {
+    return loadingCount < MAX_LOADING_CHUNKS
+        && loadingBytes + getChunkBytes(chunk) <= 2L * MAX_LOADING_CHUNKS * MAX_CHUNK_BYTES
+        && !stream.isFrozen()
+        && !window.getLink().isLinkLimited()
+        && !window.getScope().isThrottled();
   }
 
   private void requestVersions(Chunk chunk) {
@@ -344,6 +366,11 @@ final class RepairSender {
     recentLoadNanos.add(context.getNanoTime());
     request.bases.releaseBases();
     Chunk chunk = request.chunk;
+    long listedBytes = getChunkBytes(chunk);
+    loadingCount++;
+    loadingBytes += listedBytes;
+    memory.chargeBytes(listedBytes);
+    memory.cancelReservation();
     RepairStream.Insertion insertion = stream.reserveInsertion();
     RetainedSnapshot.Lease retained = context.getReplica().getRetainedSnapshot().acquireLease();
     List<Key> keys = getKeys(chunk);
@@ -357,7 +384,7 @@ final class RepairSender {
     window
         .getScope()
         .readInBackground(
-            getChunkBytes(chunk)
+            listedBytes
                 / (context.hasElapsed(FULL_CHARGE_PERIOD, startNanos)
                     ? RECORD_BYTES_PER_THROTTLED_BYTE
                     : 1),
@@ -377,7 +404,7 @@ final class RepairSender {
             repairs -> {
               // The records may have grown since they were listed.
               memory.chargeBytes(repairs.recordBytes());
-              memory.cancelReservation();
+              memory.releaseBytes(listedBytes);
               insertion.setAction(
                   () -> {
                     if (!keys.isEmpty()) {
@@ -388,7 +415,8 @@ final class RepairSender {
                     baseMemory.releaseBytes(request.excessBytes);
                     requestedBytes -= estimateRequestBytes(chunk);
                     chunk.onSent.run();
-                    loading = false;
+                    loadingCount--;
+                    loadingBytes -= listedBytes;
                     onProgress.run();
                   });
             });

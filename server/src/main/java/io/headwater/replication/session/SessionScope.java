@@ -78,6 +78,11 @@ public final class SessionScope {
             result -> runIfOpen(() -> continuation.accept(result)));
   }
 
+  /** See {@link BackgroundExecutor#isThrottling}. */
+  public boolean isThrottled() {
+    return context.getReplica().getContext().backgroundExecutor().isThrottling();
+  }
+
   /** Charges {@code byteCount} to the background rate limit, and runs {@code task} in its turn. */
   public void awaitRateLimit(long byteCount, Runnable task) {
     getExecutor()

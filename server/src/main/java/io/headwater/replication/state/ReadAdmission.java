@@ -11,7 +11,7 @@ import java.util.Queue;
  * streams run. Thread-safe.
  */
 public final class ReadAdmission {
-  /** Twice the most background threads, so that they have work while partitions start reads. */
+  /** Enough that the background threads have work while partitions start reads. */
   private static final int MAX_ADMITTED_COUNT = 8;
 
   /** The number of earlier requests that one of the highest priority passes. */

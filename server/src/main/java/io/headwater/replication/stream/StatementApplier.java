@@ -70,16 +70,16 @@ public final class StatementApplier {
     return deferredDeletes;
   }
 
-  /** Returns what applying {@code statements} to the corresponding {@code keys} reads. */
-  public KeyReads listReads(List<Key> keys, List<Statement> statements) {
-    KeyReads reads = new KeyReads();
+  /**
+   * Adds to {@code reads} what applying {@code statements} to the corresponding {@code keys} reads.
+   */
+  public void addReads(List<Key> keys, List<Statement> statements, KeyReads reads) {
     boolean deferring = deferredDeletes.hasCapacity(statements.size());
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       Statement statement = statements.get(index);
       reads.addKey(key, isDelta(statement) || keepsRecord(key, statement, deferring));
     }
-    return reads;
   }
 
   /**
