@@ -110,10 +110,8 @@ final class CandidacyDriver {
     }
 
     private CompletableFuture<?> requestRaise(SiteMetadata document, Candidacy candidacy) {
-      return SiteQueries.collectResults(
-              candidacy.expectedSites(),
-              site -> queries.requestPromise(site, document),
-              replies -> hasRaiseQuorum(document, replies.values()))
+      // The members can change during a raise.
+return SiteQueries.collectResults( document.membership().listMembersExcept(context.getSiteName()), site -> queries.requestPromise(site, document), replies -> hasRaiseQuorum(document, replies.values()))
           .thenCompose(
               replies ->
                   updateCandidacy(

@@ -1,4 +1,5 @@
 package io.headwater.simulation.sites;
+import io.headwater.record.Epochs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -497,6 +498,22 @@ final class LearnerAdmissionTest {
     node.startProcess();
 
     sites.waitUntil(() -> sites.tryRead(sites.siteA, sites.getKey(0)));
+  }
+
+  @Test
+  void raiseAsksAMemberThatWasAddedAfterItBegan() {
+    sites.isolateAllSites();
+    sites.forcePromotion(sites.siteB, 0);
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ true);
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+    sites.waitUntilEpochEntered(sites.siteC, 2);
+    sites.deployment.forEachHostPair(sites.siteB, sites.siteC, sites.deployment.network::block);
+    sites.runForSeconds(1);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+
+    sites.addSink(sites.siteB, sites.siteA, /* force= */ true);
+
+    sites.waitUntil(() -> Epochs.hasMajorityLevel(sites.getLog(sites.siteB).position.epoch()));
   }
 
   @Test
