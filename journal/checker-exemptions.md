@@ -64,6 +64,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 22 | `AtomicTransactions`, `SafeLostWriteRecovery` | Sums and replacements by `lost-writes apply --overwrite` | The option is defined to replace part of a newer transaction. |
 | 23 | `SingleWritableSite` | Two sites with their link cut; runs with an emptied, added or removed site | No path connects the two sources, and promise 5 demands writes from each. A learner or a non-member passes no epoch on. `Convergence` checks those runs once the link is up. |
 | 24 | `AvailableSource` | 5 s after a fault in the source's own site; 7 s after a command that changes the source, and while a `promote` runs, for at most 18 s; a source on older disks that a sink has contradicted | An election, a drain, and row 15. A `promote` first waits for its sink, so its drain can start late. `SourceDrainTest` checks that writes continue during that wait. |
+| 24a | | With automatic failover, the phase of faults and the timed failover, and 10 s after each | That option gives up promise 5 for a source without a majority. `AutomaticFailoverTest` checks that a minority stops no write. |
 | 25 | `NoAnswerWithoutData` | A running node may stay ready for 2 s after the site's last disk is lost | It learns that from a timeout. It answers no request meanwhile. |
 | 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown; the metadata of a site after the rollback of all its disks | A node can crash after its request has left. The request's lease bounds the delay, unless a fault in the deciding site delays the commit. A rollback undoes commands without one, and the site then learns them again from others. |
 | 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |

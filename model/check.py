@@ -14,7 +14,6 @@ import subprocess
 import sys
 import tempfile
 
-MODEL_NAME = "takeover.pml"
 MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 UNPREFIXED_MACROS = ("SITE_COUNT", "GROUP_COUNT", "WRITTEN_KEYS", "CANDIDATES", "INITIAL_MEMBERS", "PARTITION_COUNT")
 
@@ -25,6 +24,7 @@ class Search:
     bounds: str
     macro: str = ""
     expects_violation: bool = False
+    model_name: str = "takeover.pml"
 
 
 SCENARIOS = [
@@ -95,6 +95,25 @@ SCENARIOS += [
     Search("control_" + search.name, search.bounds) for search in REMOVED_RULES if "CANDIDATES" in search.bounds
 ]
 
+SCENARIOS += [
+    Search("lease", "PROMOTIONS=3 ROUNDS=2", model_name="lease.pml"),
+    Search("lease_rounds", "PROMOTIONS=2 ROUNDS=3", model_name="lease.pml"),
+    Search("lease_wipe", "PROMOTIONS=2 ROUNDS=2 WIPES=1", model_name="lease.pml"),
+]
+
+REMOVED_RULES += [
+    Search("lease_" + rule.lower(), bounds, "WITHOUT_" + rule, True, "lease.pml")
+    for rule, bounds in [
+        ("LEASE", "PROMOTIONS=1 ROUNDS=0"),
+        ("READ_INDEX", "PROMOTIONS=1 ROUNDS=2"),
+        ("REQUEST_TIME", "PROMOTIONS=1 ROUNDS=2"),
+        ("DRIFT_MARGIN", "PROMOTIONS=1 ROUNDS=1"),
+        ("UNKNOWN_VOTE", "PROMOTIONS=1 ROUNDS=1 WIPES=1"),
+        ("RELEASE_EPOCH", "PROMOTIONS=3 ROUNDS=2"),
+        ("LEASE_EPOCH", "PROMOTIONS=2 ROUNDS=1"),
+    ]
+]
+
 
 def build_definitions(search: Search) -> list[str]:
     bounds = [bound if bound.startswith(UNPREFIXED_MACROS) else "MAX_" + bound for bound in search.bounds.split()]
@@ -116,7 +135,7 @@ def run_search(search: Search, memory_mib: int, trace_directory: pathlib.Path | 
     with tempfile.TemporaryDirectory() as directory:
         for path in MODEL_DIRECTORY.glob("*.pml"):
             shutil.copy(path, directory)
-        run_command(["spin", *definitions, "-a", MODEL_NAME], directory)
+        run_command(["spin", *definitions, "-a", search.model_name], directory)
         run_command(
             ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DHC4", f"-DMEMLIM={memory_mib}", "-o", "pan", "pan.c"],
             directory)
@@ -126,7 +145,7 @@ def run_search(search: Search, memory_mib: int, trace_directory: pathlib.Path | 
         violation = re.search(r"assertion violated (\w+)", output)
         if violation and trace_directory:
             replay = subprocess.run(
-                ["spin", *definitions, "-t", "-T", MODEL_NAME], cwd=directory, capture_output=True, text=True)
+                ["spin", *definitions, "-t", "-T", search.model_name], cwd=directory, capture_output=True, text=True)
             trace_path = trace_directory / f"{search.macro.lower() or search.name}.txt"
             trace_path.write_text(f"{search.bounds}\n\n{format_trace(replay.stdout)}\nViolated: {violation[1]}\n")
     state_count = float(re.search(r"([\d.e+]+) states, stored", output)[1])

@@ -6,6 +6,7 @@ import io.headwater.checker.load.Site;
 import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
 import io.headwater.client.Credentials;
+import io.headwater.config.FailoverConfig;
 import io.headwater.config.Units;
 import io.headwater.local.CredentialsOptions;
 import io.headwater.local.DeploymentOptions;
@@ -65,7 +66,7 @@ final class CheckOptions {
       paramLabel = "FAULT",
       completionCandidates = FaultNames.class,
       description =
-          "The fault mix; repeat a name to weight it. Default: all of ${COMPLETION-CANDIDATES}.")
+          "The fault mix; repeat a name to weight it. Default: all of ${COMPLETION-CANDIDATES} that suit replication.failover.")
   @Nullable List<String> faultNames;
 
   @Option(
@@ -164,9 +165,29 @@ final class CheckOptions {
   }
 
   List<FaultKind> listFaults() {
-    return faultNames == null
-        ? List.of(FaultKind.values())
-        : faultNames.stream().map(FaultKind::parseName).toList();
+    String failover = findSetting("replication.failover", "manual");
+    boolean automatic = failover.equals("automatic");
+    List<FaultKind> supported =
+        Stream.of(FaultKind.values()).filter(kind -> kind.supportsFailover(automatic)).toList();
+    List<FaultKind> faults =
+        faultNames == null ? supported : faultNames.stream().map(FaultKind::parseName).toList();
+    if (!supported.containsAll(faults)) {
+      throw new IllegalArgumentException(
+          "--faults is %s; with replication.failover=%s, expected some of %s"
+              .formatted(faults, failover, supported));
+    }
+    return faults;
+  }
+
+  Duration getFailoverTimeout() {
+    return Units.parseDuration(
+        findSetting(
+            "replication.failover_timeout", FailoverConfig.DEFAULT.timeout().toSeconds() + "s"));
+  }
+
+  /** Returns the value of {@code --set key=VALUE}, without TOML's quotes. */
+  private String findSetting(String key, String defaultValue) {
+    return configOverrides.getOrDefault(key, defaultValue).replace("\"", "");
   }
 
   Duration getClockTolerance() {

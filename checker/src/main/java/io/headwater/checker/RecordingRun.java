@@ -98,7 +98,8 @@ final class RecordingRun {
             operator,
             workload,
             Units.parseDuration(options.faultDuration),
-            options.smallBounds);
+            options.smallBounds,
+            options.getFailoverTimeout());
     return new FaultInjector(context).injectFaults(options.listFaults(), duration);
   }
 

@@ -114,8 +114,17 @@ public final class AdminClient {
 
   /** Returns whether the node answers and knows a serving leader for every partition. */
   public boolean isReady() {
+    return isSuccessful("/readyz");
+  }
+
+  /** Returns whether the node is ready, and its site accepts writes as the source. */
+  public boolean isSourceReady() {
+    return isSuccessful("/readyz?role=source");
+  }
+
+  private boolean isSuccessful(String path) {
     try {
-      getText("/readyz");
+      getText(path);
       return true;
     } catch (IOException _) {
       return false;

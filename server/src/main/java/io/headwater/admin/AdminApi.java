@@ -41,7 +41,8 @@ final class AdminApi {
 
   AdminApi(SiteOperations operations, BooleanSupplier readiness, MetricsExporter metrics) {
     addQuery("/healthz", () -> CompletableFuture.completedFuture(AdminResponse.createText("ok\n")));
-    addQuery("/readyz", () -> CompletableFuture.completedFuture(checkReadiness(readiness)));
+    routes.put(
+        "/readyz", new Route(HttpMethod.GET, (uri, _) -> checkRole(uri, operations, readiness)));
     addQuery("/metrics", () -> operations.getStatus().thenApply(metrics::exportMetrics));
     addQuery("/v1/status", () -> operations.getStatus().thenApply(AdminResponse::createJson));
     addQuery(
@@ -317,6 +318,28 @@ final class AdminApi {
             operation
                 .apply(RequestOptions.decodeRequest(body, requestType))
                 .thenApply(AdminResponse::createJson));
+  }
+
+  private static CompletableFuture<AdminResponse> checkRole(
+      QueryStringDecoder uri, SiteOperations operations, BooleanSupplier readiness) {
+    List<String> roles = uri.parameters().get("role");
+    if (roles == null) {
+      return CompletableFuture.completedFuture(checkReadiness(readiness));
+    }
+    if (!roles.equals(List.of("source"))) {
+      return CompletableFuture.completedFuture(
+          AdminResponse.createError(
+              HttpResponseStatus.BAD_REQUEST, "role is invalid; expected source"));
+    }
+    return operations
+        .isAcceptingWrites()
+        .thenApply(
+            accepting ->
+                accepting
+                    ? checkReadiness(readiness)
+                    : AdminResponse.createError(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "this site accepts no writes as the source"));
   }
 
   private static AdminResponse checkReadiness(BooleanSupplier readiness) {

@@ -3,6 +3,7 @@ package io.headwater.cluster;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.leadership.LeaderBalancer;
+import io.headwater.cluster.failover.FailoverSupervisor;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.leadership.LeadershipObserver;
 import io.headwater.cluster.leadership.LocalLeadership;
@@ -57,6 +58,7 @@ import io.headwater.forwarding.NodeForwarder;
 import io.headwater.keyspace.Topology;
 import io.headwater.raft.Consensus;
 import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.WriteLease;
 import io.headwater.runtime.PeerClocks;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
@@ -111,6 +113,8 @@ public final class ControlPlane {
   private final MoveExecutor moves;
   private final MembershipController controller;
   private final SiteSupervisor supervisor;
+  private final WriteLease writeLease;
+  private final FailoverSupervisor failover;
   private final ScrubScheduler scrubs;
   private final SiteOperations operations;
   private final AtomicLong queuedMessageBytes = new AtomicLong();
@@ -147,6 +151,7 @@ public final class ControlPlane {
     balancer = new LeaderBalancer(context, metadata, directory);
     monitor = new NodeMonitor(context, directory, node);
     leadership = new LocalLeadership(context, metadata, directory, balancer, monitor, node);
+    writeLease = new WriteLease(context.clock());
     server = new CallServer(context);
     calls =
         new CallClient(
@@ -165,13 +170,15 @@ public final class ControlPlane {
     server.registerProcedure(
         LagReports.GET_REPORT,
         (_, _) -> CompletableFuture.completedFuture(lagReports.getReports()));
-    collector = new StatusCollector(context, metadata, directory, calls, lagReports);
+    collector = new StatusCollector(context, metadata, directory, calls, lagReports, writeLease);
     remoteCalls = new RemoteCalls(context, calls, node);
     remoteCalls.registerHandlers(server);
     var sites =
         new SiteContext(
             context, metadata, metadataClient, directory, collector, calls, remoteCalls);
     supervisor = new SiteSupervisor(sites, node);
+    failover = new FailoverSupervisor(sites, supervisor, writeLease);
+    failover.registerHandlers(server);
     var switchover = new SwitchoverCoordinator(sites, supervisor.getQueries());
     drainMessages = new DrainMessages(context, node, switchover);
     server.registerProcedure(
@@ -188,6 +195,7 @@ public final class ControlPlane {
                 moves::computeDocument,
                 switchover::computeDocument,
                 supervisor::computeDocument,
+                failover::computeDocument,
                 controller::computeDocument,
                 collector::computeDocument));
     scrubs = new ScrubScheduler(context, node);
@@ -240,6 +248,10 @@ public final class ControlPlane {
   /** Returns the Raft host on which groups must start for their leaders to be announced. */
   public Consensus getConsensus() {
     return consensus;
+  }
+
+  public WriteLease getWriteLease() {
+    return writeLease;
   }
 
   public PeerClocks getPeerClocks() {
@@ -477,6 +489,7 @@ public final class ControlPlane {
     controller.handleTick(collector.getLastStatus());
     moves.handleTick();
     supervisor.handleTick(operations::resumeSource);
+    failover.handleTick(operations::replaceSilentSource);
     reconciler.reconcileDocument();
     loading =
         !replicas.hasStoredDocument()

@@ -248,6 +248,9 @@ final class ConfigParser {
             "fullsync_interval",
             "catch_up",
             "link_max_mbps",
+            "failover",
+            "failover_timeout",
+            "failover_max_lag",
             "relay",
             "sites");
     List<String> siteNames = new ArrayList<>(List.of(localSite));
@@ -274,7 +277,28 @@ final class ConfigParser {
         parseCatchUp(table),
         table.getNonNegativeNumber("link_max_mbps", 0),
         table.getBoolean("relay", false),
+        parseFailover(table),
         List.copyOf(sites));
+  }
+
+  private static FailoverConfig parseFailover(ConfigTable table) {
+    boolean automatic =
+        table.hasKey("failover")
+            && table.parseString(
+                "failover",
+                "one of [manual, automatic]",
+                text ->
+                    switch (text) {
+                      case "manual" -> false;
+                      case "automatic" -> true;
+                      default -> throw new IllegalArgumentException(text);
+                    });
+    return new FailoverConfig(
+        automatic,
+        table.getDuration(
+            "failover_timeout", FailoverConfig.DEFAULT.timeout(), FailoverConfig.MIN_TIMEOUT),
+        table.getDuration(
+            "failover_max_lag", FailoverConfig.DEFAULT.maxLag(), Duration.ofSeconds(1)));
   }
 
   private static CatchUp parseCatchUp(ConfigTable table) {

@@ -128,6 +128,7 @@ public record NodeConfig(
       CatchUp catchUp,
       double linkMaxMbps,
       boolean relay,
+      FailoverConfig failover,
       List<RemoteSite> sites) {
     /**
      * A 20-minute outage at 7,500 writes/s per node with five replicas takes about 10 GiB for the

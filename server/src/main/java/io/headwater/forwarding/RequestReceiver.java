@@ -216,7 +216,8 @@ final class RequestReceiver {
       var failed =
           new ForwardMessage.Failed(
               switch (failure) {
-                case NOT_LEADER, UNAVAILABLE, LOADING, READ_ONLY -> Failure.SOURCE_UNAVAILABLE;
+                case NOT_LEADER, UNAVAILABLE, NO_LEASE, LOADING, READ_ONLY ->
+                    Failure.SOURCE_UNAVAILABLE;
                 default -> failure;
               });
       replica.getScheduler().execute(() -> replySender.accept(failed));

@@ -34,6 +34,8 @@ public enum Failure {
   UNREPLICATED,
   /** The source has restarted or resumed, and waits for its sinks' answers until a timeout. */
   AWAITING_SINKS,
+  /** Under automatic failover, no majority of the sites has renewed the source's lease. */
+  NO_LEASE,
   /** A key is quarantined, because its record may precede what this site has served. */
   DIVERGED,
   /** The source refused a forwarded write, whose slot is being repaired or will be next. */

@@ -191,7 +191,8 @@ public final class NodeCore implements KeyValueService {
                 new RepairCache(config.node().memoryBytes() / 64),
                 new ReplyCredit(),
                 resources.siteMarker().getServedIncarnations(),
-                stallMonitor.getPauseDetector()));
+                stallMonitor.getPauseDetector(),
+                controlPlane.getWriteLease()));
     links.exchangeOverloadReports(
         resources.backgroundExecutor(), partition -> findPartition(partition) != null);
     mesh.listen(config.node().listenAddresses().peer().toString());

@@ -120,12 +120,19 @@ final class SourceRole implements SiteRole {
   }
 
   boolean isAcceptingWrites() {
-    return !restartBarrier.isHoldingWrites() && !isDraining();
+    return !restartBarrier.isHoldingWrites() && !isDraining() && hasLease();
   }
 
   /** Returns why {@link #isAcceptingWrites} is false. */
   Failure getWriteFailure() {
-    return !isDraining() ? Failure.AWAITING_SINKS : Failure.UNAVAILABLE;
+    if (isDraining()) {
+      return Failure.UNAVAILABLE;
+    }
+    return hasLease() ? Failure.AWAITING_SINKS : Failure.NO_LEASE;
+  }
+
+  private boolean hasLease() {
+    return context.site().writeLease().permitsWrites(context.getDirective());
   }
 
   boolean isDraining() {

@@ -94,6 +94,8 @@ class NodeConfigTest {
           "16KiB"              | "99999999999TiB"        | queue_max_bytes = "99999999999TiB"
           "16KiB"              | 16KiB                   | queue_max_bytes = 16KiB
           "1s"                 | "1"                     | fullsync_interval = "1"; expected a duration
+          fullsync_interval    | failover                | failover = "1s"; expected one of [manual, automatic]
+          fullsync_interval    | failover_timeout        | failover_timeout = "1s"; expected a duration
           partition_count = 24 | partition_count = 0     | partition_count = 0; expected an integer
           partition_count = 24 | replication_factor = 3  | expected an integer from 1 to 2
           site = "a"           | ''                      | cluster.site is missing

@@ -23,8 +23,10 @@ class SwitchoverCommitTest {
     sites.writeKeys("a", "key=1");
     var partition = sites.deployment.getCore("a-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(partition).epoch;
-    var draining = new SiteDirective(100, epoch, "a", epoch, true, true, List.of(), List.of());
-    var committed = new SiteDirective(101, epoch + 1, "b", 0, false, true, List.of(), List.of());
+    var draining =
+        new SiteDirective(100, epoch, "a", epoch, true, false, true, List.of(), List.of());
+    var committed =
+        new SiteDirective(101, epoch + 1, "b", 0, false, false, true, List.of(), List.of());
     var readCount = new AtomicInteger();
 
     Failure failure =
@@ -44,7 +46,8 @@ class SwitchoverCommitTest {
     sites.healLinks("b");
     var source = sites.deployment.getCore("b-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(source).epoch;
-    var committed = new SiteDirective(101, epoch + 1, "c", 0, false, true, List.of(), List.of());
+    var committed =
+        new SiteDirective(101, epoch + 1, "c", 0, false, false, true, List.of(), List.of());
     SourceSessions.replaceDirectiveOfAdmission(source, committed);
 
     var _ = sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, false);

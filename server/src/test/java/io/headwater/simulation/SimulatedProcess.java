@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +34,7 @@ public final class SimulatedProcess {
   private long maxDelayNanos = 2_000_000;
   private long nanoTimeOrigin;
   private long wallClockOffsetMillis;
+  private LongSupplier driftNanos = () -> 0;
   private long syncDelayNanos;
   private long backgroundBytesPerSecond;
   private boolean backgroundStopped;
@@ -48,7 +50,7 @@ public final class SimulatedProcess {
         new Clock() {
           @Override
           public long getNanoTime() {
-            return nanoTimeOrigin + simulator.getNanoTime();
+            return nanoTimeOrigin + getElapsedNanos();
           }
 
           @Override
@@ -58,9 +60,7 @@ public final class SimulatedProcess {
 
           @Override
           public long getWallTimeMillis() {
-            return WALL_TIME_ORIGIN_MILLIS
-                + wallClockOffsetMillis
-                + simulator.getNanoTime() / 1_000_000;
+            return WALL_TIME_ORIGIN_MILLIS + wallClockOffsetMillis + getElapsedNanos() / 1_000_000;
           }
         };
     this.fatalErrorHandler =
@@ -72,6 +72,15 @@ public final class SimulatedProcess {
   /** Gives this new process the monotonic clock of {@code previous}, as within one boot. */
   public void inheritMonotonicClock(SimulatedProcess previous) {
     nanoTimeOrigin = previous.nanoTimeOrigin;
+  }
+
+  /** Adds {@code driftNanos}, which never decreases, to both clocks. Timers keep their delays. */
+  public void setClockDrift(LongSupplier driftNanos) {
+    this.driftNanos = driftNanos;
+  }
+
+  private long getElapsedNanos() {
+    return simulator.getNanoTime() + driftNanos.getAsLong();
   }
 
   public String getHostName() {

@@ -21,7 +21,8 @@ public record FaultContext(
     Operator operator,
     Workload workload,
     Duration faultDuration,
-    boolean smallBounds) {
+    boolean smallBounds,
+    Duration failoverTimeout) {
   /** The link's normal cap, and one that makes a catch-up last for several seconds. */
   public static final double LINK_MBPS = 1000;
 

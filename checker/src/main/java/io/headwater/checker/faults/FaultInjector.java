@@ -102,6 +102,8 @@ public final class FaultInjector {
       case PROMOTE_UNORDERED -> source = new SourceFaults(context, source).promoteUnordered();
       case PROMOTE_DECLINE -> source = new SourceFaults(context, source).declineLostWrites();
       case PROMOTE_REACHABLE -> source = new SourceFaults(context, source).promoteReachable();
+      case AUTOMATIC_FAILOVER ->
+          source = new SourceFaults(context, source).awaitAutomaticFailover();
       case SWITCHOVER -> source = new SourceFaults(context, source).switchSource();
     }
   }

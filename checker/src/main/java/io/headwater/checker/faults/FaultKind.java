@@ -36,7 +36,17 @@ public enum FaultKind {
   PROMOTE_UNORDERED,
   PROMOTE_DECLINE,
   PROMOTE_REACHABLE,
-  SWITCHOVER;
+  SWITCHOVER,
+  AUTOMATIC_FAILOVER;
+
+  /** Returns whether the fault's checks hold for that value of {@code replication.failover}. */
+  public boolean supportsFailover(boolean automatic) {
+    return switch (this) {
+      case KILL, RESTART, PAUSE, ISOLATE, MEMBERSHIP, PROMOTE_REACHABLE, SWITCHOVER -> true;
+      case AUTOMATIC_FAILOVER -> automatic;
+      default -> !automatic;
+    };
+  }
 
   /** Returns the kind that {@link #toString} calls {@code name}. */
   public static FaultKind parseName(String name) {

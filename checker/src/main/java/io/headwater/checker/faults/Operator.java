@@ -123,6 +123,18 @@ public record Operator(
       recorder.recordEvent(new Event.ForcedPromotion(target.name(), startMicros));
     }
     JsonNode report = runCommand(target, "/v1/promote", Map.of("yes", true, "force", forced));
+    recordPromotion(target, report, startMicros, sourceLossMicros, steadyState);
+  }
+
+  /** At a site that is the source already, {@code promote} only repeats the report. */
+  void recordAutomaticPromotion(Site site, long sourceLossMicros, long startMicros)
+      throws IOException, InterruptedException {
+    JsonNode report = runCommand(site, "/v1/promote", Map.of("yes", true));
+    recordPromotion(site, report, startMicros, sourceLossMicros, /* steadyState= */ true);
+  }
+
+  private void recordPromotion(
+      Site target, JsonNode report, long startMicros, long sourceLossMicros, boolean steadyState) {
     recorder.recordEvent(
         new Event.SourceChange(
             target.name(),

@@ -1,15 +1,21 @@
 package io.headwater.checker.faults;
 
+import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Recorder;
+import io.headwater.checker.load.Polling;
 import io.headwater.checker.load.Site;
 import io.headwater.local.LocalDeployment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Changes of the source. Each method returns the new source. */
 final class SourceFaults {
+  /** By how much the first write may follow {@code replication.failover_timeout}. */
+  private static final Duration MAX_FAILOVER_DELAY = Duration.ofSeconds(5);
+
   private final FaultContext context;
   private final Operator operator;
   private final LocalDeployment deployment;
@@ -33,7 +39,6 @@ final class SourceFaults {
     List<Site> sinks = context.shuffleSinks(source);
     target = sinks.getFirst();
     otherSink = sinks.getLast();
-    operator.printProgress("  from " + source.name() + " to " + target.name());
   }
 
   /** Switches to a sink and back, and leaves one of the two as the source. */
@@ -91,8 +96,46 @@ final class SourceFaults {
   }
 
   Site promoteReachable() throws IOException, InterruptedException {
+    operator.printProgress("  " + target.name() + " takes over");
     operator.promoteWithoutLoss(target);
     return target;
+  }
+
+  /** Loses the source, and runs no command until a sink accepts writes. */
+  Site awaitAutomaticFailover() throws IOException, InterruptedException {
+    for (Site site : operator.sites()) {
+      operator.waitForStatus(site, status -> status.path("failover").asText().equals("automatic"));
+    }
+    loseSite(source);
+    long cutMicros = recorder.getTimeMicros();
+    Site successor =
+        Polling.retryUntilSuccess(
+            "an automatic failover", operator.timeout(), this::findWritableSink);
+    long delayMillis = (recorder.getTimeMicros() - cutMicros) / 1000;
+    operator.printProgress(
+        "  %s accepts writes after %d ms".formatted(successor.name(), delayMillis));
+    Duration limit = context.failoverTimeout().plus(MAX_FAILOVER_DELAY);
+    if (delayMillis > limit.toMillis()) {
+      recorder.recordEvent(
+          new Event.Failure(
+              recorder.getTimeMicros(),
+              "the automatic failover took %d ms; expected at most %d"
+                  .formatted(delayMillis, limit.toMillis())));
+    }
+    operator.recordAutomaticPromotion(successor, sourceLossMicros, cutMicros);
+    context.workload().readAllKeys(successor, false, operator.timeout());
+    context.sleepRandomly(0.5);
+    recorder.recordEvent(
+        new Event.AutomaticFailover(
+            source.name(), successor.name(), cutMicros, recorder.getTimeMicros()));
+    return recoverLostWrites(successor, source);
+  }
+
+  private Site findWritableSink() throws IOException {
+    return Stream.of(target, otherSink)
+        .filter(sink -> sink.adminClients().getFirst().isSourceReady())
+        .findAny()
+        .orElseThrow(() -> new IOException("no sink accepts writes"));
   }
 
   /** Loses the promoted site too, once the other sink follows it. */
@@ -145,6 +188,7 @@ final class SourceFaults {
   }
 
   private void runSwitchover(Site from, Site to) throws IOException, InterruptedException {
+    operator.printProgress("  from " + from.name() + " to " + to.name());
     operator.runSwitchover(from, to);
     context.sleepRandomly(0.3);
   }
@@ -173,6 +217,7 @@ final class SourceFaults {
 
   private void promoteSite(Site site, boolean steadyState)
       throws IOException, InterruptedException {
+    operator.printProgress("  " + site.name() + " takes over");
     operator.promoteSite(site, sourceLossMicros, steadyState, forced);
     context.workload().readAllKeys(site, false, operator.timeout());
     context.sleepRandomly(0.5);

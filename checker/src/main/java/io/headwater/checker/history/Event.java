@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Cut.class),
   @JsonSubTypes.Type(Event.SourceChange.class),
   @JsonSubTypes.Type(Event.Rejoin.class),
+  @JsonSubTypes.Type(Event.AutomaticFailover.class),
   @JsonSubTypes.Type(Event.SinkReset.class),
   @JsonSubTypes.Type(Event.DataLoss.class),
   @JsonSubTypes.Type(Event.DeclinedWrite.class),
@@ -91,6 +92,12 @@ public interface Event {
       List<Long> partitionWindowStartsMicros,
       long sourceLossMicros,
       boolean steadyState)
+      implements Event {}
+
+  /**
+   * The interval in which {@code formerSource} was cut off, and {@code site} took over by itself.
+   */
+  record AutomaticFailover(String formerSource, String site, long startMicros, long endMicros)
       implements Event {}
 
   /** The former source {@code site} has reported that it streams from the promoted site. */

@@ -46,6 +46,7 @@ public record CheckReport(
           new NoAnswerWithoutData(),
           new DeclinedWritesStayLost(),
           new SourceAvailability(),
+          new ExclusiveWriters(),
           new LagNeverUnderstated(),
           new Recovery());
 

@@ -340,6 +340,19 @@ final class CheckersTest {
   }
 
   @Test
+  void rejectsTwoWritersInAnAutomaticFailover() {
+    var checker = new ExclusiveWriters();
+    new HistoryBuilder("register")
+        .addEvent(new Event.AutomaticFailover("a", "b", toMicros(5), toMicros(100)))
+        .addSet("a", 10, "x")
+        .assertRejected(checker, "no write was acknowledged")
+        .addSet("b", 20, "y")
+        .assertAccepted(checker)
+        .addSet("a", 30, "z")
+        .assertRejected(checker, "was acknowledged after");
+  }
+
+  @Test
   void rejectsUnderstatedLagAtEitherEnd() {
     var checker = new LagNeverUnderstated();
     for (String site : List.of("a", "b")) {

@@ -2,6 +2,7 @@ package io.headwater.cluster.metadata;
 
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.EpochState;
+import io.headwater.cluster.model.FailoverState;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SinkSettings;
 import io.headwater.cluster.model.SiteEntry;
@@ -130,6 +131,6 @@ final class MetadataMigration {
     }
     // The sites' lists may differ, and the source's must win.
     var revision = new Version(document.epoch(), source ? 1 : 0);
-    return new SiteMembership(revision, revision, members);
+    return new SiteMembership(revision, revision, members, FailoverState.INITIAL);
   }
 }

@@ -27,6 +27,11 @@ public record Candidacy(
     FAILOVER,
     /** Like {@link #FAILOVER}, but a source that still streams is replaced too. */
     REPLACEMENT,
+    /**
+     * Like {@link #REPLACEMENT}, but a site refuses it unless its {@link LeaseVote} has expired.
+     */
+    AUTOMATIC,
+
     /** The candidate holds a backup, and needs the answers of {@code expectedSites}. */
     RESTORE,
     /** Any source is replaced, and any site may be missing. */

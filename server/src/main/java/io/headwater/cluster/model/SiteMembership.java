@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param committedRevision a revision that a majority of the members has stored
  * @param sites by name, with the local site and the removed ones
  */
-public record SiteMembership(Version revision, Version committedRevision, List<SiteMember> sites) {
+public record SiteMembership(
+    Version revision, Version committedRevision, List<SiteMember> sites, FailoverState failover) {
   public SiteMembership {
     Objects.requireNonNull(revision, "revision is required");
     Objects.requireNonNull(committedRevision, "committed_revision is required");
+    Objects.requireNonNull(failover, "failover is required");
     sites = sites.stream().sorted(Comparator.comparing(SiteMember::name)).toList();
   }
 
@@ -119,11 +121,26 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
   /** Returns the first revision of {@code epoch}, unless this one is later. */
   public SiteMembership enterEpoch(long epoch) {
     return new SiteMembership(
-        Version.max(revision, new Version(epoch, 0)), committedRevision, sites);
+        Version.max(revision, new Version(epoch, 0)), committedRevision, sites, failover);
   }
 
   public SiteMembership markCommitted() {
-    return new SiteMembership(revision, revision, sites);
+    return new SiteMembership(revision, revision, sites, failover);
+  }
+
+  /** Sets {@code mode} in the next revision, unless that changes nothing. */
+  public SiteMembership changeFailoverMode(FailoverState.Mode mode) {
+    return mode == failover.mode()
+        ? this
+        : withFailover(new FailoverState(mode, revision.getNext(), failover.fence()));
+  }
+
+  public SiteMembership recordFence(FailoverState.Fence fence) {
+    return withFailover(new FailoverState(failover.mode(), failover.changeRevision(), fence));
+  }
+
+  private SiteMembership withFailover(FailoverState value) {
+    return new SiteMembership(revision.getNext(), committedRevision, sites, value);
   }
 
   /** Adds or replaces {@code site} in the next revision, unless that changes nothing. */
@@ -136,7 +153,8 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
             Stream.concat(
                     sites.stream().filter(other -> !other.name().equals(site.name())),
                     Stream.of(site))
-                .toList());
+                .toList(),
+            failover);
   }
 
   /** Like {@link #putSite}; does nothing if {@code name} is unknown. */
@@ -150,7 +168,8 @@ public record SiteMembership(Version revision, Version committedRevision, List<S
     return new SiteMembership(
         revision,
         committedRevision,
-        updateSite(name, site -> site.withState(State.JOINING, site.changeRevision())).sites);
+        updateSite(name, site -> site.withState(State.JOINING, site.changeRevision())).sites,
+        failover);
   }
 
   /**

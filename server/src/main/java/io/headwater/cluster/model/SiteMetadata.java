@@ -96,7 +96,8 @@ public record SiteMetadata(
             Version.ZERO,
             Stream.concat(Stream.of(config.cluster().site()), sites.stream().map(SiteEntry::name))
                 .map(name -> SiteMember.createNew(name, SiteMember.State.MEMBER))
-                .toList()),
+                .toList(),
+            FailoverState.INITIAL),
         VoterState.create(/* voter= */ false),
         sites,
         List.of(),
@@ -129,6 +130,7 @@ public record SiteMetadata(
         sourceSite(),
         epochs.sourceSinceEpoch(),
         drain != null,
+        membership.failover().requiresLease(),
         membership.sites().stream()
             .anyMatch(
                 site -> findSite(site.name()) == null && membership.isCommittedMember(site.name())),
@@ -192,6 +194,13 @@ public record SiteMetadata(
     if (epochs.candidacy() != null) {
       return waitCause != null ? waitCause : new WaitCause("a promotion is in progress", null);
     }
+    LeaseVote vote = voterState.leaseVote();
+    if (vote != null && vote.failoverRefusal() != null && isFailoverDue()) {
+      return new WaitCause(
+          "the source %s is silent, but this site does not take over, because %s"
+              .formatted(sourceSite(), vote.failoverRefusal()),
+          null);
+    }
     if (epochs.isWithdrawn(epoch()) || findSite(sourceSite()) == null) {
       return new WaitCause(
           "there is no source, because the promotion of %s has not finished%s. Unless the previous source resumes by itself, run `promote`"
@@ -206,6 +215,19 @@ public record SiteMetadata(
     return epochs.candidacy() == null
         && waitCause != null
         && waitCause.requiredCommand() == WaitCause.Command.PROMOTE;
+  }
+
+  /** Returns whether this site agrees that the source of its promise is replaced automatically. */
+  public boolean isFailoverDue() {
+    LeaseVote vote = voterState.leaseVote();
+    return membership.failover().mode() == FailoverState.Mode.AUTOMATIC
+        && vote != null
+        && vote.state() == LeaseVote.State.EXPIRED
+        && vote.epoch() == epoch();
+  }
+
+  public SiteMetadata withLeaseVote(LeaseVote value) {
+    return withVoterState(voterState.withLeaseVote(value));
   }
 
   public boolean hasDrain(long drainId) {

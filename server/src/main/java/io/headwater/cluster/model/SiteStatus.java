@@ -42,6 +42,7 @@ public record SiteStatus(
     List<Sink> sinks,
     boolean acceptingWrites,
     boolean draining,
+    FailoverState.Mode failover,
     long keyCount,
     long tombstoneBytes,
     @JsonUnwrapped UnresolvedWrite.Counts unresolvedWrites,

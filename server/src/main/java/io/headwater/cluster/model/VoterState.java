@@ -10,29 +10,39 @@ import org.jspecify.annotations.Nullable;
  *     the loss of what it has served. That holds for a later source too.
  * @param resetId the last reset that the current source has ordered for this site, or 0
  * @param waitCause why the source has last refused to admit the site or one of its partitions
+ * @param leaseVote null until a lease is needed
  */
 public record VoterState(
-    boolean voter, boolean resetAccepted, long resetId, @Nullable WaitCause waitCause) {
+    boolean voter,
+    boolean resetAccepted,
+    long resetId,
+    @Nullable WaitCause waitCause,
+    @Nullable LeaseVote leaseVote) {
   public static VoterState create(boolean voter) {
-    return new VoterState(voter, /* resetAccepted= */ false, 0, null);
+    return new VoterState(voter, /* resetAccepted= */ false, 0, null, null);
   }
 
   /**
    * Returns the state of a site that starts to follow anew; {@code resetId} is 0 without a reset.
    */
   public static VoterState createLearner(long resetId) {
-    return new VoterState(/* voter= */ false, /* resetAccepted= */ resetId != 0, resetId, null);
+    return new VoterState(
+        /* voter= */ false, /* resetAccepted= */ resetId != 0, resetId, null, null);
   }
 
   public VoterState markVoter() {
-    return new VoterState(/* voter= */ true, /* resetAccepted= */ false, resetId, null);
+    return new VoterState(/* voter= */ true, /* resetAccepted= */ false, resetId, null, leaseVote);
   }
 
   public VoterState withWaitCause(@Nullable WaitCause value) {
-    return new VoterState(voter, resetAccepted, resetId, value);
+    return new VoterState(voter, resetAccepted, resetId, value, leaseVote);
+  }
+
+  VoterState withLeaseVote(LeaseVote value) {
+    return new VoterState(voter, resetAccepted, resetId, waitCause, value);
   }
 
   VoterState changeSource() {
-    return new VoterState(voter, resetAccepted, 0, null);
+    return new VoterState(voter, resetAccepted, 0, null, leaseVote);
   }
 }

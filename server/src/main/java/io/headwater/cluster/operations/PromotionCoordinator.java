@@ -99,6 +99,30 @@ final class PromotionCoordinator {
             });
   }
 
+  /** Replaces a source that a majority has not heard for the failover timeout. */
+  CompletableFuture<PromotionReport> replaceSilentSource() {
+    SiteMetadata silent = context.getDocument();
+    return planner
+        .planCandidacy(Kind.AUTOMATIC, silent.sourceSite(), /* checksSource= */ false)
+        .thenCompose(
+            plan ->
+                context
+                    .metadata()
+                    .updateDocument(
+                        document -> {
+                          if (isCandidate(document) || document.epochs().isSource()) {
+                            return document;
+                          }
+                          if (!document.isFailoverDue()
+                              || plan.candidacy().baseEpoch() > silent.epoch()) {
+                            throw new OperationException(
+                                REFUSED, "a source has answered meanwhile");
+                          }
+                          return storeCandidacy(document, plan.requireAccepted(), plan.candidacy());
+                        }))
+        .thenCompose(_ -> awaitCandidacy());
+  }
+
   /**
    * Decides what the command has to do.
    *

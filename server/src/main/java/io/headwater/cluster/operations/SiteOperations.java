@@ -323,6 +323,19 @@ public final class SiteOperations {
         });
   }
 
+  /** See {@link PromotionCoordinator#replaceSilentSource}. */
+  public CompletableFuture<PromotionReport> replaceSilentSource() {
+    return context.runOperation(
+        () ->
+            new PromotionCoordinator(sites, queries, PromotionOptions.DEFAULT)
+                .replaceSilentSource());
+  }
+
+  /** Returns whether every partition of this site accepts writes as the source. */
+  public CompletableFuture<Boolean> isAcceptingWrites() {
+    return context.runOperation(sites.collector()::isAcceptingWrites);
+  }
+
   /** See {@link PromotionCoordinator#resumeSource}. */
   public CompletableFuture<?> resumeSource() {
     return context.runOperation(

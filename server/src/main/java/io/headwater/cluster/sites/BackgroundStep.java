@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Repeats an asynchronous step, one run at a time. */
-final class BackgroundStep {
+public final class BackgroundStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundStep.class);
 
   private final ControlContext context;
@@ -20,13 +20,13 @@ final class BackgroundStep {
   private long endNanos;
   private String lastFailure = "";
 
-  BackgroundStep(ControlContext context, String name) {
+  public BackgroundStep(ControlContext context, String name) {
     this.context = context;
     this.name = name;
   }
 
   /** Starts {@code step} unless a run is in progress or has ended within {@code interval}. */
-  void startIfDue(Duration interval, Supplier<CompletableFuture<?>> step) {
+  public void startIfDue(Duration interval, Supplier<CompletableFuture<?>> step) {
     if (running || (hasRun && !context.hasPassed(endNanos + interval.toNanos()))) {
       return;
     }

@@ -2,6 +2,8 @@ package io.headwater.cluster.sites;
 
 import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
+import io.headwater.cluster.model.FailoverState;
+import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.rpc.CallServer;
@@ -111,7 +113,10 @@ final class CandidacyDriver {
 
     private CompletableFuture<?> requestRaise(SiteMetadata document, Candidacy candidacy) {
       // The members can change during a raise.
-return SiteQueries.collectResults( document.membership().listMembersExcept(context.getSiteName()), site -> queries.requestPromise(site, document), replies -> hasRaiseQuorum(document, replies.values()))
+      return SiteQueries.collectResults(
+              document.membership().listMembersExcept(context.getSiteName()),
+              site -> queries.requestPromise(site, document),
+              replies -> hasRaiseQuorum(document, replies.values()))
           .thenCompose(
               replies ->
                   updateCandidacy(
@@ -203,7 +208,10 @@ return SiteQueries.collectResults( document.membership().listMembersExcept(conte
                     .thenCompose(
                         current ->
                             refusal == null && current.epochs().hasCandidacy(epoch)
-                                ? forkPartitions(quorum, candidacy.kind(), partitions)
+                                ? queries
+                                    .enforceLease(current, partitions)
+                                    .thenCompose(
+                                        _ -> forkPartitions(quorum, candidacy.kind(), partitions))
                                 : CompletableFuture.completedFuture(null));
               });
     }
@@ -307,13 +315,28 @@ return SiteQueries.collectResults( document.membership().listMembersExcept(conte
     SiteMetadata result =
         PromiseRules.mergeMembership(document, quorum.getMembership()).beginFork();
     return result
-        .withMembership(quorum.recordVoters(result.membership(), candidacy.record().forced()))
+        .withMembership(
+            inheritFailover(
+                quorum.recordVoters(result.membership(), candidacy.record().forced()),
+                quorum,
+                candidacy.getEpoch()))
         .withEpochs(
             result
                 .epochs()
                 .withCandidacy(candidacy.markForking())
                 .withUnansweredSites(quorum.listUnansweredSites()))
         .withWaitCause(null);
+  }
+
+  /** A source without a majority would get no lease, and its operator has accepted two writers. */
+  private static SiteMembership inheritFailover(
+      SiteMembership membership, PromotionQuorum quorum, long epoch) {
+    if (!membership.failover().requiresLease()) {
+      return membership;
+    }
+    return Epochs.hasMajorityLevel(epoch)
+        ? membership.recordFence(quorum.computeFence(epoch))
+        : membership.changeFailoverMode(FailoverState.Mode.MANUAL);
   }
 
   private static List<SiteReport> listReports(SortedMap<String, PromiseReply> replies) {

@@ -202,6 +202,9 @@ public record PromiseRules(String localSite) {
     if (candidacy.kind() == Candidacy.Kind.HANDOVER && !document.hasDrain(candidacy.drainId())) {
       return "its drain has ended";
     }
+    if (candidacy.kind() == Candidacy.Kind.AUTOMATIC && !document.isFailoverDue()) {
+      return "it has heard from %s within replication.failover_timeout".formatted(own.sourceSite());
+    }
     return candidacy.kind().yieldsToSource() && own.promise() == candidacy.baseEpoch()
         ? findActiveSource(partitions, request.site())
         : null;

@@ -4,6 +4,7 @@ import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.EpochState;
+import io.headwater.cluster.model.FailoverState;
 import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.record.Epochs;
@@ -232,6 +233,22 @@ public final class PromotionQuorum {
         .toList();
   }
 
+  /**
+   * Returns the sites, the candidate included, of which every partition has promised {@code epoch}.
+   */
+  FailoverState.Fence computeFence(long epoch) {
+    return new FailoverState.Fence(
+        epoch,
+        answers.entrySet().stream()
+            .filter(
+                entry ->
+                    isComplete(entry.getKey())
+                        && entry.getValue().partitions().values().stream()
+                            .allMatch(answer -> answer.promise() >= epoch))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
   private boolean isComplete(String site) {
     SiteAnswer answer = answers.get(site);
     return answer != null && answer.partitions().keySet().containsAll(partitions);
@@ -367,7 +384,7 @@ public final class PromotionQuorum {
   /** With two sites, no other sink can have served more than the candidate. */
   private boolean needsMajority(Kind kind) {
     return switch (kind) {
-      case HANDOVER, RAISE -> true;
+      case HANDOVER, AUTOMATIC, RAISE -> true;
       case FAILOVER, REPLACEMENT -> membership.listMembers().size() > 2;
       case RESTORE, FORCED, FORCED_WITHOUT_DONORS -> false;
     };

@@ -28,16 +28,16 @@ public record SiteContext(
   }
 
   /** Returns the newest document that this node knows, which may be stale. */
-  SiteMetadata getDocument() {
+  public SiteMetadata getDocument() {
     return group.getDocument();
   }
 
-  List<Integer> getPartitions() {
+  public List<Integer> getPartitions() {
     return getDocument().placement().getPartitions();
   }
 
   /** Returns whether this node takes the site's steps. Another may briefly believe so too. */
-  boolean isCoordinator() {
+  public boolean isCoordinator() {
     return getDocument().revision() > 0 && directory.findLeader(0) == control.getLocalNodeId();
   }
 }

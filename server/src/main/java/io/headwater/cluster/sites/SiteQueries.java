@@ -3,6 +3,7 @@ package io.headwater.cluster.sites;
 import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.record.Epochs;
@@ -46,6 +47,9 @@ public final class SiteQueries {
   private static final Procedure<Long, PartitionAnswer> PROMISE_EPOCH =
       new Procedure<>("promise_epoch", Long.class, PartitionAnswer.class);
 
+  private static final Procedure<Long, Boolean> REQUIRE_REVISION =
+      new Procedure<>("require_revision", Long.class, Boolean.class);
+
   /** Keeps a reply small enough to be repeated. */
   private static final int PAGE_PARTITION_COUNT = 32;
 
@@ -65,6 +69,8 @@ public final class SiteQueries {
         PROBE_PARTITION, (partition, _) -> controls.apply(partition).probePartition());
     server.registerProcedure(
         PROMISE_EPOCH, (partition, epoch) -> controls.apply(partition).promiseEpoch(epoch));
+    server.registerProcedure(
+        REQUIRE_REVISION, (partition, revision) -> controls.apply(partition).recordDrain(revision));
     context.remoteCalls().registerProcedure(GET_REPORT, _ -> readLocalReport());
     context.remoteCalls().registerProcedure(REQUEST_PROMISE, this::answerCandidate);
     context.remoteCalls().registerProcedure(GET_ANSWERS, this::readLocalPage);
@@ -108,6 +114,21 @@ public final class SiteQueries {
     return report.thenCombine(
         requestAnswers(site, document.epoch()),
         (reply, answers) -> reply.map(present -> new SiteAnswer(present, answers)));
+  }
+
+  /**
+   * If {@code document} requires a lease, makes every later leader of the local {@code partitions}
+   * refuse writes until it has that revision, as after a drain.
+   */
+  public CompletableFuture<List<Boolean>> enforceLease(
+      SiteMetadata document, List<Integer> partitions) {
+    if (!document.membership().failover().requiresLease()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return context
+        .calls()
+        .callLeaders(REQUIRE_REVISION, document.revision(), partitions, PARTITION_TIMEOUT)
+        .thenApply(CallResults::requireAll);
   }
 
   /**

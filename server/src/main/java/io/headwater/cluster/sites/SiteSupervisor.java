@@ -10,6 +10,7 @@ import io.headwater.cluster.rpc.CallServer;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationControl;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -67,6 +68,11 @@ public final class SiteSupervisor {
 
   public SiteQueries getQueries() {
     return queries;
+  }
+
+  /** Returns the recent reports of other sites, which only the coordinator receives. */
+  public Collection<SiteReport> getReports() {
+    return gossip.getReports().values();
   }
 
   public void handleGossip(String remoteSite, ByteReader reader) {

@@ -42,13 +42,15 @@ public final class StatusAggregator {
    * @param nodeName the node that asked
    * @param requestNanos the time at which it asked
    * @param lagReports what the other sites have reported
+   * @param lacksLease whether that node needs a lease to admit writes, and has none
    */
   record Answers(
       String nodeName,
       long requestNanos,
       SortedMap<Integer, Sample> samples,
       List<SiteStatus.Node> nodes,
-      LagReports.Received lagReports) {}
+      LagReports.Received lagReports,
+      boolean lacksLease) {}
 
   private final String siteName;
   private final String nodeName;
@@ -62,6 +64,7 @@ public final class StatusAggregator {
   private final CatchUpTracker catchUps;
   private final long requestNanos;
   private final long nowMillis;
+  private final boolean lacksLease;
 
   /** The highest epoch that the directive or a partition names. */
   private final long epoch;
@@ -74,6 +77,7 @@ public final class StatusAggregator {
       CatchUpTracker catchUps,
       long nowMillis) {
     this.siteName = siteName;
+    this.lacksLease = answers.lacksLease();
     this.document = document;
     this.directive = document.toDirective();
     this.partitionCount = document.placement().replicas().size();
@@ -136,6 +140,7 @@ public final class StatusAggregator {
         unavailable.isEmpty()
             && samples.values().stream().allMatch(sample -> sample.status().acceptingWrites()),
         directive.draining(),
+        document.membership().failover().mode(),
         sumOverPartitions(ReplicationStatus::keyCount),
         sumOverPartitions(ReplicationStatus::tombstoneBytes),
         sumCounts(
@@ -168,6 +173,12 @@ public final class StatusAggregator {
   }
 
   private @Nullable WaitCause findWaitCause() {
+    if (lacksLease && document.epochs().isSource()) {
+      return new WaitCause(
+          "this source refuses writes until a majority of %s grants its lease; see the runbook \"Automatic failover\""
+              .formatted(document.membership().listMembers()),
+          null);
+    }
     boolean behindSink =
         samples.values().stream()
             .anyMatch(

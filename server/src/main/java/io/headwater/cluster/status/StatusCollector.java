@@ -16,6 +16,7 @@ import io.headwater.keyspace.Topology;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.replication.state.WriteLease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,11 @@ public final class StatusCollector {
   private final LeaderDirectory directory;
   private final CallClient calls;
   private final LagReports lagReports;
+  private final WriteLease writeLease;
+
+  /** Concurrent probes share it, because they need no credentials. */
+  private CompletableFuture<Boolean> writeCheck = CompletableFuture.completedFuture(false);
+
   private final SortedMap<Integer, Report> lastReports = new TreeMap<>();
   private final LagForecaster forecaster = new LagForecaster();
   private final CatchUpTracker catchUps = new CatchUpTracker();
@@ -56,7 +62,9 @@ public final class StatusCollector {
       MetadataGroup metadata,
       LeaderDirectory directory,
       CallClient calls,
-      LagReports lagReports) {
+      LagReports lagReports,
+      WriteLease writeLease) {
+    this.writeLease = writeLease;
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
@@ -116,6 +124,23 @@ public final class StatusCollector {
             calls.callNodes(GET_NODE_REPORT, "", liveNodeIds, STATUS_TIMEOUT),
             (partitions, nodes) ->
                 buildStatus(partitions, nodes, received.resultNow(), requestNanos));
+  }
+
+  /** Returns whether every partition accepts writes as the source. */
+  public CompletableFuture<Boolean> isAcceptingWrites() {
+    if (!metadata.getDocument().epochs().isSource()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (writeCheck.isDone()) {
+      writeCheck =
+          sampleTakeoverStatuses()
+              .thenApply(
+                  results ->
+                      results.errors().isEmpty()
+                          && results.values().values().stream()
+                              .allMatch(status -> status.replication().acceptingWrites()));
+    }
+    return writeCheck;
   }
 
   /** Returns reports only from nodes that a majority confirmed as leaders after this call. */
@@ -196,7 +221,12 @@ public final class StatusCollector {
                 context.getSiteName(),
                 document,
                 new StatusAggregator.Answers(
-                    context.config().node().name(), requestNanos, samples, nodes, received),
+                    context.config().node().name(),
+                    requestNanos,
+                    samples,
+                    nodes,
+                    received,
+                    !writeLease.permitsWrites(metadata.getDirective())),
                 forecaster,
                 catchUps,
                 context.clock().getWallTimeMillis())

@@ -35,6 +35,8 @@ public record NodeServices(
     return switch (failure) {
       case NOT_LEADER, UNAVAILABLE, AWAITING_SINKS ->
           "CLUSTERDOWN No leader is serving slot " + slot;
+      case NO_LEASE ->
+          "CLUSTERDOWN The source reaches no majority of the sites, and refuses writes because replication.failover is automatic";
       case OVERLOADED -> "TRYAGAIN The queue of the partition of slot " + slot + " is full";
       case LOADING ->
           "LOADING The partition of slot " + slot + " lacks its data; see `headwater status`";

@@ -30,7 +30,13 @@ public enum RetryPolicy {
 
   static RetryPolicy selectPolicy(Failure failure, ClientLimits limits) {
     return switch (failure) {
-      case NOT_LEADER, UNAVAILABLE, OVERLOADED, SOURCE_UNAVAILABLE, SINK_BEHIND, SLOT_REPAIRING ->
+      case NOT_LEADER,
+          UNAVAILABLE,
+          NO_LEASE,
+          OVERLOADED,
+          SOURCE_UNAVAILABLE,
+          SINK_BEHIND,
+          SLOT_REPAIRING ->
           RETRY;
       case LOADING -> RETRY_AT_LEADER;
       case AWAITING_SINKS -> RETRY_LONGER;

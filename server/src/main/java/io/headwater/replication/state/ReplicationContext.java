@@ -23,7 +23,8 @@ public record ReplicationContext(
     RepairCache repairCache,
     ReplyCredit replyCredit,
     ServedIncarnations served,
-    PauseDetector pauseDetector) {
+    PauseDetector pauseDetector,
+    WriteLease writeLease) {
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

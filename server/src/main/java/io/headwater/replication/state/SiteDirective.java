@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code Epochs.NONE}. A partition that is the source in that epoch or a later one raises its
  *     epoch to {@code epoch}, and keeps accepting writes.
  * @param draining whether the source refuses writes to prepare a switchover
+ * @param requiresLease whether a source admits writes only with a {@link WriteLease}
  * @param member like that of {@link RemoteSite}, for this site
  * @param remoteSites all other sites of the deployment
  * @param knownEpochs in ascending order, the epochs through {@code epoch} that a site may have
@@ -25,6 +26,7 @@ public record SiteDirective(
     String sourceSite,
     long sourceSinceEpoch,
     boolean draining,
+    boolean requiresLease,
     boolean member,
     List<RemoteSite> remoteSites,
     List<KnownEpoch> knownEpochs) {

@@ -27,7 +27,8 @@ public final class TestDocuments {
             Version.ZERO,
             members.stream()
                 .map(name -> SiteMember.createNew(name, SiteMember.State.MEMBER))
-                .toList()),
+                .toList(),
+            FailoverState.INITIAL),
         VoterState.create(/* voter= */ false),
         members.stream()
             .filter(name -> !name.equals(site))

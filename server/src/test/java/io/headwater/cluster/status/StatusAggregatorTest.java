@@ -87,7 +87,12 @@ class StatusAggregatorTest {
                 "a",
                 TestDocuments.createSource(List.of("a", "b"), 2),
                 new StatusAggregator.Answers(
-                    "a-1", 0, byPartition, List.of(), LagReports.Received.NONE),
+                    "a-1",
+                    0,
+                    byPartition,
+                    List.of(),
+                    LagReports.Received.NONE,
+                    /* lacksLease= */ false),
                 new LagForecaster(),
                 catchUps,
                 NOW_MILLIS)

@@ -11,6 +11,10 @@ import java.util.Map;
 final class AvailableSource {
   private static final long RECOVERY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Covers a reconnection, and the wait for the lease of a predecessor. */
+  private static final long LEASE_RECOVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final int MIN_ATTEMPT_COUNT = 8;
 
   private record Outage(long startNanos, int attemptCount) {}
@@ -32,6 +36,7 @@ final class AvailableSource {
     if (!log.isSource()
         || (log.site.rollbackNanos >= 0 && !log.state.isServing())
         || log.site.activeFaultCount > 0
+        || mayLackLease(nowNanos)
         || deployment.operator.mayDrainSource()
         || nowNanos
                 - Math.max(log.site.lastFaultEndNanos, deployment.operator.getLastTakeoverNanos())
@@ -51,5 +56,11 @@ final class AvailableSource {
           AvailableSource.class,
           "%s has acknowledged no write since %.3f s".formatted(log, outage.startNanos / 1e9));
     }
+  }
+
+  /** Automatic failover gives up this promise for a source that reaches no majority. */
+  private boolean mayLackLease(long nowNanos) {
+    return deployment.sites.stream().anyMatch(site -> site.failover.automatic())
+        && nowNanos - deployment.leaseFaultEndNanos < LEASE_RECOVERY_NANOS;
   }
 }

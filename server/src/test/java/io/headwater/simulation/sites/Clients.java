@@ -213,6 +213,8 @@ final class Clients {
       deployment.log.countEvent(operation.kind == Kind.READ ? "reads" : "writes");
       if (operation.kind != Kind.READ) {
         availability.recordSuccess(operation.partitionLog);
+        history.writers.checkAcknowledgedWrite(operation);
+        operation.partitionLog.site.lastWriteNanos = operation.completedNanos;
       }
     }
   }

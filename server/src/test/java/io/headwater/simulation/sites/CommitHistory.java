@@ -26,6 +26,7 @@ final class CommitHistory {
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
   final NoSilentLoss silentLoss = new NoSilentLoss(this);
   final MajoritySourceWins promotions = new MajoritySourceWins(this);
+  final ExclusiveWriters writers = new ExclusiveWriters(this);
 
   /** A test clears this before it changes a site's disks without telling the checkers. */
   boolean recording = true;

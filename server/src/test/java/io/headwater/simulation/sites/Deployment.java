@@ -37,6 +37,9 @@ final class Deployment {
 
   private static final Duration STEP = Duration.ofMillis(20);
 
+  /** When the last fault that can keep a lease from the source has ended. */
+  long leaseFaultEndNanos = Long.MAX_VALUE;
+
   /** Creates stopped sites, whose clocks differ by up to two hours. */
   Deployment(long seed, RunParameters parameters, boolean traced) {
     this.parameters = parameters;

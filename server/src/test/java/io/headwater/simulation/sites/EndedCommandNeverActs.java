@@ -153,13 +153,14 @@ final class EndedCommandNeverActs {
 
   /**
    * A stored candidacy is the effect of a promotion. A source also starts one by itself, to raise
-   * its epoch or because its successor has withdrawn.
+   * its epoch or because its successor has withdrawn, and so does a sink whose failover is due.
    */
   private void checkCandidacy(Site site, SiteMetadata previous, SiteMetadata document) {
     Candidacy candidacy = document.epochs().candidacy();
     if (candidacy != null
         && candidacyEpochs.add(candidacy.getEpoch())
         && candidacy.kind() != Candidacy.Kind.RAISE
+        && !(candidacy.kind() == Candidacy.Kind.AUTOMATIC && previous.isFailoverDue())
         && !previous.epochs().shouldResumeSource(site.name)) {
       checkAction(site, Action.PROMOTE, site.name);
     }

@@ -66,7 +66,10 @@ final class FaultInjector {
     RESTORE,
     PERMANENT_SINK_PAUSE,
     // Only combined seeds have this.
-    SITE_ROLLBACK
+    SITE_ROLLBACK,
+    // Only seeds with automatic failover have these.
+    SITE_OUTAGE,
+    CLOCK_DRIFT
   }
 
   private static final int BACKLOG_WRITE_COUNT = 4300;
@@ -125,6 +128,40 @@ final class FaultInjector {
   }
 
   /** Returns a random subset of the faults that affect a takeover. */
+  /** Returns faults without a forced command, so that the lease must hold throughout. */
+  static List<Fault> drawFailoverFaults(RandomGenerator random) {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(Fault.SITE_OUTAGE, Fault.SITE_OUTAGE, Fault.SITE_ISOLATION, Fault.CLOCK_DRIFT));
+    for (Fault fault :
+        List.of(
+            Fault.KILL,
+            Fault.POWER_LOSS,
+            Fault.PAUSE,
+            Fault.SLOW_NODE,
+            Fault.WIPE,
+            Fault.NODE_PARTITION,
+            Fault.CLOCK_JUMP,
+            Fault.LINK_CUT,
+            Fault.ONE_WAY_LINK_CUT,
+            Fault.LINK_FLAP,
+            Fault.LINK_DELAY,
+            Fault.PACKET_FAULTS,
+            Fault.PARTITION_STALL,
+            Fault.SINK_PAUSE,
+            Fault.SWITCHOVER,
+            Fault.PROMOTION,
+            Fault.SIMULTANEOUS_PROMOTIONS,
+            Fault.SITE_DISK_LOSS,
+            Fault.SINK_REMOVE,
+            Fault.SINK_ADD)) {
+      if (random.nextInt(4) == 0) {
+        faults.add(fault);
+      }
+    }
+    return faults;
+  }
+
   static List<Fault> drawTakeoverFaults(RandomGenerator random) {
     List<Fault> faults =
         new ArrayList<>(
@@ -238,6 +275,22 @@ final class FaultInjector {
       case POWER_LOSS_DURING_SYNC ->
           losePowerDuringSync(node, random.nextBoolean() ? site.nodes : List.of(node));
       case PAUSE -> pauseNode(node);
+      case SITE_OUTAGE -> {
+        Site target = random.nextBoolean() ? source : site;
+        if (target.activeFaultCount == 0) {
+          repairs.scheduleSiteRepair(
+              target,
+              TimelyFailover.startOutage(
+                  deployment,
+                  target,
+                  RunParameters.pickElement(random, List.of(TimelyFailover.Outage.values()))));
+        }
+      }
+      case CLOCK_DRIFT ->
+          site.accelerateClocks(
+              random.nextDouble(0.49),
+              deployment.simulator.getNanoTime(),
+              Duration.ofSeconds(random.nextInt(1, 15)));
       case SLOW_NODE -> {
         SimulatedProcess process = node.process;
         process.setMaxSchedulingDelay(Duration.ofMillis(random.nextLong(20, 600)));

@@ -1,5 +1,4 @@
 package io.headwater.simulation.sites;
-import io.headwater.record.Epochs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.model.WaitCause.Command;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.Address;
+import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.time.Duration;

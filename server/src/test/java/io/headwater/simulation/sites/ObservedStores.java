@@ -44,18 +44,23 @@ final class ObservedStores {
           }
           return result instanceof PartitionStore opened
                   && (int) arguments[0] == SiteLayout.METADATA_GROUP_ID
-              ? observeMetadata(opened, site, deployment.operator.endedCommands)
+              ? observeMetadata(opened, site, deployment)
               : result;
         });
   }
 
   private static PartitionStore observeMetadata(
-      PartitionStore store, Site site, EndedCommandNeverActs checker) {
+      PartitionStore store, Site site, Deployment deployment) {
+    EndedCommandNeverActs checker = deployment.operator.endedCommands;
     Interceptor commitObserver =
         (methodName, arguments, proceed) -> {
           if (methodName.equals("commit") && checker.enabled) {
             decodeDocument((byte[]) arguments[0])
-                .ifPresent(document -> checker.checkDocument(site, document));
+                .ifPresent(
+                    document -> {
+                      checker.checkDocument(site, document);
+                      deployment.history.writers.recordDocument(document);
+                    });
           }
           return proceed.get();
         };

@@ -219,6 +219,26 @@ final class RemovedRuleTest {
             "keepsPromiseThreeAfterASourceOnOlderDisksHasFedTheOtherSink");
   }
 
+  @Test
+  void catchesASourceThatIgnoresItsLease() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "replication.state.WriteLease", "permitsWrites", RemovedRuleTest::returnTrue)
+        .assertCaught(
+            ExclusiveWriters.class,
+            AutomaticFailoverTest.class,
+            "promotionByAnOperatorWaitsForTheLeaseOfASourceWithASlowClock");
+  }
+
+  @Test
+  void catchesAVoteThatPassesBeforeItsLastGrantHasEnded() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "cluster.failover.LeaseVoter", "hasLastGrantEnded", RemovedRuleTest::returnTrue)
+        .assertCaught(
+            ExclusiveWriters.class,
+            AutomaticFailoverTest.class,
+            "promotionByAnOperatorWaitsForTheLeaseOfASourceWithASlowClock");
+  }
+
   private static void returnFalse(CodeBuilder code) {
     code.iconst_0().ireturn();
   }

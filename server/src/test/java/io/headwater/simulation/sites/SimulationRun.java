@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.config.FailoverConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,12 @@ final class SimulationRun {
   /** Restore seeds from this one on all have sink changes, restores and repeated promotions. */
   static final long FIRST_COMBINED_SEED = 500_000_000;
 
+  /** These have three to five sites with automatic failover. */
+  static final long FIRST_FAILOVER_SEED = 600_000_000;
+
   final Deployment deployment;
   private final boolean takeoversOnly;
+  private final boolean automaticFailover;
   private final List<FaultInjector.Fault> faults;
 
   SimulationRun(long seed, boolean traced) {
@@ -38,14 +43,30 @@ final class SimulationRun {
   SimulationRun(long seed, boolean traced, UnaryOperator<RunParameters> adjustment) {
     var random = new SplittableRandom(~seed);
     boolean extended = seed >= FIRST_EXTENDED_SEED;
-    takeoversOnly = extended ? random.nextBoolean() : seed >= FIRST_TAKEOVER_SEED;
+    automaticFailover = seed >= FIRST_FAILOVER_SEED;
+    takeoversOnly =
+        extended ? !automaticFailover && random.nextBoolean() : seed >= FIRST_TAKEOVER_SEED;
     RunParameters parameters = RunParameters.drawParameters(random);
     if (extended) {
       parameters = parameters.drawSmallSites(random);
+      if (automaticFailover) {
+        parameters = parameters.withSiteCount(Math.max(3, parameters.nodeCounts().size()));
+      }
     } else if (takeoversOnly) {
       parameters = parameters.withSmallPartitions();
     }
     deployment = new Deployment(seed, adjustment.apply(parameters), traced);
+    deployment.operator.endedCommands.enabled = true;
+    if (automaticFailover) {
+      var config =
+          new FailoverConfig(
+              true,
+              Duration.ofSeconds(RunParameters.pickElement(random, List.of(3, 3, 4, 10))),
+              FailoverConfig.DEFAULT.maxLag());
+      deployment.sites.forEach(site -> site.failover = config);
+      faults = FaultInjector.drawFailoverFaults(random);
+      return;
+    }
     faults =
         takeoversOnly ? FaultInjector.drawTakeoverFaults(random) : FaultInjector.drawFaults(random);
     if (extended) {
@@ -58,7 +79,6 @@ final class SimulationRun {
     } else if (seed >= FIRST_RESTORE_SEED) {
       faults.addAll(FaultInjector.drawRestoreFaults(random));
     }
-    deployment.operator.endedCommands.enabled = true;
   }
 
   /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */
@@ -102,11 +122,18 @@ final class SimulationRun {
                       .allMatch(deployment.history::hasData),
               Duration.ofSeconds(10));
     }
+    if (automaticFailover && random.nextInt(5) > 0) {
+      boolean _ =
+          deployment.tryRunUntil(deployment.history.writers::isActive, Duration.ofSeconds(15));
+    }
     var injector = new FaultInjector(deployment, faults);
-    int meanGapMillis = RunParameters.pickElement(random, List.of(250, 600, 1200));
+    int meanGapMillis =
+        RunParameters.pickElement(random, List.of(250, 600, 1200)) * (automaticFailover ? 3 : 1);
     long endNanos =
         deployment.simulator.getNanoTime()
-            + Duration.ofSeconds(random.nextInt(4, 14) * (takeoversOnly ? 3L : 1L)).toNanos();
+            + Duration.ofSeconds(
+                    random.nextInt(4, 14) * (takeoversOnly || automaticFailover ? 3L : 1L))
+                .toNanos();
     requestStatusRepeatedly(endNanos + Duration.ofSeconds(3).toNanos());
     while (deployment.simulator.getNanoTime() < endNanos) {
       if (takeoversOnly) {
@@ -119,7 +146,9 @@ final class SimulationRun {
     }
     injector.repairFaults();
     deployment.log.traceEvent(() -> "all faults have ended");
-    if (deployment.simulator.getSeed() >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
+    if (automaticFailover) {
+      checkFailover();
+    } else if (deployment.simulator.getSeed() >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
       SingleWritableSite.checkWithCutLink(deployment);
     }
     if (faults.contains(FaultInjector.Fault.PERMANENT_SINK_PAUSE)) {
@@ -130,6 +159,20 @@ final class SimulationRun {
       LosslessHandover.checkHandover(deployment, convergence.waitUntilStreaming());
     }
     convergence.checkConvergence();
+  }
+
+  private void checkFailover() {
+    Site source = new Convergence(deployment).waitUntilStreaming();
+    deployment.leaseFaultEndNanos = deployment.simulator.getNanoTime();
+    // The mode returns after a change of the members, and the clocks stop drifting.
+    deployment.runFor(Duration.ofSeconds(15));
+    deployment.leaseFaultEndNanos = Long.MAX_VALUE;
+    TimelyFailover.checkFailover(
+            deployment,
+            source,
+            RunParameters.pickElement(deployment.random, List.of(TimelyFailover.Outage.values())))
+        .run();
+    deployment.leaseFaultEndNanos = deployment.simulator.getNanoTime();
   }
 
   private void writeAllKeys() {

@@ -1,7 +1,9 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.config.FailoverConfig;
 import io.headwater.keyspace.Topology;
 import io.headwater.replication.state.ClockOffset;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,14 @@ final class Site {
 
   /** When all its nodes last rebooted with older copies of their disks, or -1. */
   long rollbackNanos = -1;
+
+  /** When the site has last acknowledged a write, or -1. */
+  long lastWriteNanos = -1;
+
+  final ClockDrift drift = new ClockDrift();
+
+  /** What nodes read from their configuration at their next start. */
+  FailoverConfig failover = FailoverConfig.DEFAULT;
 
   /** When the disks of the last rollback were copied. */
   long rollbackCopyNanos = -1;
@@ -97,6 +107,15 @@ final class Site {
   }
 
   /** Gives the site its initial nodes, stopped and with empty disks. */
+  /**
+   * Lets all clocks of the site run faster by {@code excess}, such as 0.1, for {@code duration}.
+   */
+  void accelerateClocks(double excess, long nowNanos, Duration duration) {
+    long previousMillis = drift.getTotalMillis();
+    drift.addPeriod(excess, nowNanos, duration);
+    maxClockOffsetMillis += drift.getTotalMillis() - previousMillis;
+  }
+
   void installNodes(Deployment deployment) {
     addressesReset |= nextNodeId > initialNodeCount;
     joiningNode = null;

@@ -91,6 +91,7 @@ final class SiteNode {
       poweredOn = true;
     }
     process.jumpWallClock(Duration.ofMillis(clockOffsetMillis));
+    process.setClockDrift(() -> site.drift.getDriftNanos(deployment.simulator.getNanoTime()));
     SimulatedProcess owner = process;
     process.setFatalErrorHandler(
         failure -> {
@@ -211,7 +212,8 @@ final class SiteNode {
   void jumpClock(long offsetMillis) {
     clockOffsetMillis += offsetMillis;
     site.minClockOffsetMillis = Math.min(site.minClockOffsetMillis, clockOffsetMillis);
-    site.maxClockOffsetMillis = Math.max(site.maxClockOffsetMillis, clockOffsetMillis);
+    site.maxClockOffsetMillis =
+        Math.max(site.maxClockOffsetMillis, clockOffsetMillis + site.drift.getTotalMillis());
     process.jumpWallClock(Duration.ofMillis(offsetMillis));
   }
 
@@ -256,6 +258,7 @@ final class SiteNode {
             CatchUp.AUTO,
             0,
             /* relay= */ deployment.simulator.getSeed() % 4 == 3,
+            site.failover,
             deployment.getOtherSites(site).stream()
                 .filter(other -> other.configured)
                 .map(

@@ -1,0 +1,192 @@
+/*
+ * The lease of automatic failover. No step is mandatory and any majority may promote a site at any
+ * time, so the searches include every cut, pause, delay and timeout. README.md has the invariant.
+ */
+
+#define SITE_COUNT 3
+#define NO_SITE SITE_COUNT
+
+#ifndef MAX_PROMOTIONS
+#define MAX_PROMOTIONS 1
+#endif
+#ifndef MAX_ROUNDS
+#define MAX_ROUNDS 2
+#endif
+#ifndef MAX_WIPES
+#define MAX_WIPES 0
+#endif
+
+/* In ticks of a voter's clock: a lease on the slowest permitted clock, and the wait for its end. */
+#define LEASE_TICKS 2
+#ifdef WITHOUT_DRIFT_MARGIN
+#define SUSPENSION_TICKS 1
+#else
+#define SUSPENSION_TICKS 2
+#endif
+
+#define MASK(site) (1 << (site))
+#define IS_MAJORITY(mask) ((mask) == 3 || (mask) >= 5)
+
+typedef Site {
+  byte promise;            /* of its metadata */
+  byte forked_epoch;       /* 0 once its partitions are fenced */
+  byte fenced_sites;       /* whose partitions had promised at its last fork */
+  byte fence_epoch;
+  byte holder;             /* of its vote */
+  byte vote_epoch;
+  bool suspended;
+  byte suspension_ticks;   /* until its last grant has ended */
+  byte stale_holder;       /* what a deposed metadata leader still sees */
+  byte round_epoch;        /* 0 without a round of votes */
+  byte round_ticks;        /* what is left of the lease that the round requests */
+  byte round_votes;
+  byte lease_epoch;
+  byte lease_ticks;
+}
+
+Site sites[SITE_COUNT];
+byte source_of[MAX_PROMOTIONS + 2];
+byte last_epoch = 1;
+byte round_count;
+byte wipe_count;
+bool lease_excludes_two_writers = true;
+hidden byte site_index;
+hidden byte writer_count;
+
+#ifdef WITHOUT_LEASE
+#define HAS_LEASE(site) true
+#elif defined(WITHOUT_LEASE_EPOCH)
+#define HAS_LEASE(site) (sites[site].lease_ticks > 0)
+#else
+#define HAS_LEASE(site) (sites[site].lease_ticks > 0 && sites[site].lease_epoch >= sites[site].forked_epoch)
+#endif
+
+#ifdef WITHOUT_RELEASE_EPOCH
+#define PRECEDES_FENCE(voter, site) true
+#else
+#define PRECEDES_FENCE(voter, site) (sites[voter].vote_epoch < sites[site].fence_epoch)
+#endif
+
+#define IS_RELEASED(voter, site) \
+  ((sites[site].fenced_sites & MASK(sites[voter].holder)) && PRECEDES_FENCE(voter, site))
+
+#define MAY_TAKE_VOTE(voter, site) \
+  (sites[voter].holder == site || (sites[voter].suspended && sites[voter].suspension_ticks == 0) || IS_RELEASED(voter, site))
+
+inline check_writers() {
+  writer_count = 0;
+  for (site_index : 0 .. SITE_COUNT - 1) {
+    writer_count = writer_count + (sites[site_index].forked_epoch != 0 && HAS_LEASE(site_index) -> 1 : 0)
+  }
+  lease_excludes_two_writers = writer_count <= 1;
+  assert(lease_excludes_two_writers)
+}
+
+inline advance_time() {
+  printf("advance time ticks=1\n");
+  for (site_index : 0 .. SITE_COUNT - 1) {
+    sites[site_index].suspension_ticks = (sites[site_index].suspension_ticks > 0 -> sites[site_index].suspension_ticks - 1 : 0);
+    sites[site_index].lease_ticks = (sites[site_index].lease_ticks > 0 -> sites[site_index].lease_ticks - 1 : 0);
+    sites[site_index].lease_epoch = (sites[site_index].lease_ticks > 0 -> sites[site_index].lease_epoch : 0);
+#ifndef WITHOUT_REQUEST_TIME
+    sites[site_index].round_ticks = (sites[site_index].round_ticks > 0 -> sites[site_index].round_ticks - 1 : 0);
+#endif
+  }
+}
+
+inline cast_vote(voter, site) {
+  printf("grant vote voter=%d site=%d\n", voter, site);
+  sites[voter].vote_epoch =
+    (sites[voter].holder == site && sites[voter].vote_epoch > sites[site].round_epoch
+      -> sites[voter].vote_epoch : sites[site].round_epoch);
+  sites[voter].holder = site;
+  sites[voter].suspended = false;
+  sites[voter].suspension_ticks = 0;
+  sites[site].round_votes = sites[site].round_votes | MASK(voter)
+}
+
+inline finish_round(site) {
+  printf("obtain lease site=%d\n", site);
+  sites[site].lease_epoch = sites[site].round_epoch;
+  sites[site].lease_ticks = sites[site].round_ticks;
+  sites[site].round_epoch = 0;
+  sites[site].round_ticks = 0;
+  sites[site].round_votes = 0;
+  check_writers()
+}
+
+/* The site and other_site promise and answer. With third_answers, so does the remaining site. */
+inline promote_site(site, other_site, third_answers) {
+  last_epoch++;
+  printf("promote site=%d with=%d all=%d\n", site, other_site, third_answers);
+  source_of[last_epoch] = site;
+  sites[site].fenced_sites = (third_answers -> 7 : MASK(site) | MASK(other_site));
+  sites[site].fence_epoch = last_epoch;
+  for (site_index : 0 .. SITE_COUNT - 1) {
+    if
+    :: sites[site].fenced_sites & MASK(site_index) ->
+       sites[site_index].promise = last_epoch;
+       sites[site_index].forked_epoch = 0
+    :: else
+    fi
+  }
+  sites[site].forked_epoch = last_epoch;
+  check_writers()
+}
+
+inline wipe_site(site) {
+  printf("wipe site=%d\n", site);
+  wipe_count++;
+  sites[site].forked_epoch = 0;
+  sites[site].holder = NO_SITE;
+  sites[site].vote_epoch = 0;
+  sites[site].suspended = true;
+#ifdef WITHOUT_UNKNOWN_VOTE
+  sites[site].suspension_ticks = 0
+#else
+  sites[site].suspension_ticks = SUSPENSION_TICKS
+#endif
+}
+
+/* The steps of site, and those that it takes together with other_site. */
+#define PAIR_STEPS(site, other_site) \
+  :: d_step { sites[site].round_epoch != 0 && source_of[sites[other_site].promise] == site \
+              && MAY_TAKE_VOTE(other_site, site) -> cast_vote(other_site, site) } \
+  :: d_step { sites[site].round_epoch != 0 && sites[other_site].stale_holder == site -> \
+              printf("grant stale vote voter=%d\n", other_site); \
+              sites[site].round_votes = sites[site].round_votes | MASK(other_site) } \
+  :: d_step { site != other_site && last_epoch <= MAX_PROMOTIONS -> promote_site(site, other_site, false) }
+
+#define SITE_STEPS(site) \
+  PAIR_STEPS(site, 0) PAIR_STEPS(site, 1) PAIR_STEPS(site, 2) \
+  :: d_step { last_epoch <= MAX_PROMOTIONS -> promote_site(site, site, true) } \
+  :: d_step { sites[site].promise < last_epoch -> \
+              printf("hear of epoch site=%d\n", site); sites[site].promise++ } \
+  :: d_step { source_of[sites[site].promise] == site && round_count < MAX_ROUNDS -> \
+              printf("request votes site=%d\n", site); round_count++; \
+              sites[site].round_epoch = sites[site].promise; \
+              sites[site].round_ticks = LEASE_TICKS; sites[site].round_votes = 0 } \
+  :: d_step { IS_MAJORITY(sites[site].round_votes) -> finish_round(site) } \
+  :: d_step { !sites[site].suspended -> \
+              printf("suspend vote voter=%d\n", site); \
+              sites[site].suspended = true; sites[site].suspension_ticks = SUSPENSION_TICKS } \
+  :: d_step { wipe_count < MAX_WIPES -> wipe_site(site) }
+
+active proctype deployment() {
+  d_step {
+    for (site_index : 0 .. SITE_COUNT - 1) {
+      sites[site_index].promise = 1;
+      sites[site_index].vote_epoch = 1;
+#ifndef WITHOUT_READ_INDEX
+      sites[site_index].stale_holder = NO_SITE;
+#endif
+    }
+    sites[0].forked_epoch = 1;
+    sites[0].lease_epoch = 1;
+    sites[0].lease_ticks = LEASE_TICKS
+  }
+  do
+  :: d_step { advance_time(); skip }
+  SITE_STEPS(0) SITE_STEPS(1) SITE_STEPS(2)
+  od
+}

@@ -1,0 +1,181 @@
+package io.headwater.cluster.failover;
+
+import io.headwater.cluster.model.LeaseVote;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.BackgroundStep;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.cluster.sites.SiteQueries;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this site replaces a silent source. The poll changes nothing, so a site that is
+ * cut off alone fences nobody. The promotion is an ordinary one without force.
+ */
+final class FailoverElection {
+  /**
+   * A site's view of the source of {@code promise}.
+   *
+   * @param failoverDue whether the site is a voter that agrees to a failover
+   * @param silenceMillis see {@link LeaseVoter#getSilenceMillis}
+   */
+  record Ballot(long promise, boolean failoverDue, long silenceMillis, long lagMillis) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailoverElection.class);
+
+  private static final Procedure<String, Ballot> GET_BALLOT =
+      new Procedure<>("get_failover_ballot", String.class, Ballot.class);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** How long a site waits for each better one, which may be unable to take over. */
+  private static final Duration DELAY_PER_RANK = Duration.ofSeconds(2);
+
+  /** Ballots are made at different times, so a smaller difference leaves the order to the names. */
+  private static final long LAG_TOLERANCE_MILLIS = 1000;
+
+  private final SiteContext context;
+  private final LeaseVoter voter;
+  private final Duration maxLag;
+  private final BackgroundStep step;
+  private boolean majorityObserved;
+  private long majorityStartNanos;
+
+  FailoverElection(SiteContext context, LeaseVoter voter, Duration maxLag) {
+    this.context = context;
+    this.voter = voter;
+    this.maxLag = maxLag;
+    step = new BackgroundStep(context.control(), "the automatic failover");
+  }
+
+  void registerHandlers() {
+    context.remoteCalls().registerProcedure(GET_BALLOT, _ -> createBallot());
+  }
+
+  /** {@code promoteSite} runs the promotion. */
+  void handleTick(Supplier<CompletableFuture<?>> promoteSite) {
+    SiteMetadata document = context.getDocument();
+    if (context.isCoordinator()
+        && document.isFailoverDue()
+        && !document.epochs().isSource()
+        && document.epochs().candidacy() == null) {
+      step.startIfDue(
+          POLL_INTERVAL,
+          () ->
+              pollSites(document)
+                  .thenCompose(ballots -> evaluateBallots(document, ballots, promoteSite)));
+    } else {
+      majorityObserved = false;
+    }
+  }
+
+  /** Returns the ballots that agree to replace the source of {@code document}. */
+  private CompletableFuture<SortedMap<String, Ballot>> pollSites(SiteMetadata document) {
+    return SiteQueries.collectResults(
+        document.membership().listMembers(),
+        site ->
+            (site.equals(context.getSiteName())
+                    ? createBallot().thenApply(Optional::of)
+                    : context.remoteCalls().callSite(site, GET_BALLOT, ""))
+                .thenApply(
+                    reply ->
+                        reply.filter(
+                            ballot -> ballot.failoverDue && ballot.promise == document.epoch())),
+        ballots ->
+            ballots
+                    .keySet()
+                    .containsAll(document.membership().listMembersExcept(document.sourceSite()))
+                && ballots.containsKey(context.getSiteName()));
+  }
+
+  private CompletableFuture<Ballot> createBallot() {
+    SiteMetadata document = context.getDocument();
+    if (!document.isFailoverDue() || !document.voterState().voter()) {
+      return CompletableFuture.completedFuture(new Ballot(document.epoch(), false, 0, 0));
+    }
+    long silenceMillis = voter.getSilenceMillis();
+    return context
+        .collector()
+        .getSiteStatus()
+        .thenApply(
+            status -> {
+              SiteStatus.Progress progress = status.upstream();
+              long lagMillis =
+                  progress == null ? Long.MAX_VALUE : (long) (progress.lagSeconds() * 1000);
+              return new Ballot(document.epoch(), true, silenceMillis, lagMillis);
+            });
+  }
+
+  private CompletableFuture<?> evaluateBallots(
+      SiteMetadata document,
+      SortedMap<String, Ballot> ballots,
+      Supplier<CompletableFuture<?>> promoteSite) {
+    Ballot own = ballots.get(context.getSiteName());
+    if (own == null || !document.membership().isMajority(ballots.keySet())) {
+      majorityObserved = false;
+      return recordRefusal(
+          document,
+          "of the voters %s only %s agree"
+              .formatted(document.membership().listMembers(), ballots.keySet()));
+    }
+    // Every lease has needed one of these sites.
+    long silenceMillis =
+        ballots.values().stream().mapToLong(Ballot::silenceMillis).min().orElseThrow();
+    if (own.lagMillis - silenceMillis > maxLag.toMillis()) {
+      return recordRefusal(
+          document,
+          "its lag is unknown or exceeds replication.failover_max_lag. See `promote --dry-run`");
+    }
+    if (!majorityObserved) {
+      majorityObserved = true;
+      majorityStartNanos = context.control().clock().getNanoTime();
+    }
+    long rank =
+        ballots.entrySet().stream()
+            .filter(other -> precedesLocalSite(other.getKey(), other.getValue(), own))
+            .count();
+    if (!context.control().hasPassed(majorityStartNanos + rank * DELAY_PER_RANK.toNanos())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return promoteSite
+        .get()
+        .handle((_, failure) -> failure)
+        .thenCompose(
+            failure -> {
+              if (failure == null) {
+                LOGGER.warn(
+                    "{} has taken over from {}, which was silent for {} ms; see `status` for the loss window",
+                    context.getSiteName(),
+                    document.sourceSite(),
+                    silenceMillis);
+                return CompletableFuture.completedFuture(null);
+              }
+              return recordRefusal(
+                  document, String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
+            });
+  }
+
+  private boolean precedesLocalSite(String site, Ballot ballot, Ballot own) {
+    return Math.abs(ballot.lagMillis - own.lagMillis) > LAG_TOLERANCE_MILLIS
+        ? ballot.lagMillis < own.lagMillis
+        : site.compareTo(context.getSiteName()) < 0;
+  }
+
+  private CompletableFuture<SiteMetadata> recordRefusal(SiteMetadata polled, String cause) {
+    return context
+        .metadata()
+        .updateDocument(
+            document ->
+                document.isFailoverDue() && document.epoch() == polled.epoch()
+                    ? document.withLeaseVote(LeaseVote.createExpired(document.epoch(), cause))
+                    : document);
+  }
+}

@@ -1,0 +1,152 @@
+package io.headwater.cluster.failover;
+
+import io.headwater.cluster.model.FailoverState;
+import io.headwater.cluster.model.LeaseVote;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.config.FailoverConfig;
+import io.headwater.record.Epochs;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps this site's {@link LeaseVote}. Each grant follows a linearizable read of the metadata, so
+ * none follows a suspension, and any node can time the last one from when it sees that suspension.
+ */
+final class LeaseVoter {
+  /**
+   * The request of the source or candidate {@code site}.
+   *
+   * @param answered whether a recent reply of the recipient has arrived. A source that only sends
+   *     gets no lease, so it must not prevent a failover.
+   */
+  record Request(
+      String site, long epoch, long leaseMillis, boolean answered, FailoverState.Fence fence) {}
+
+  /** How much faster a voter's clock may run than the source's. */
+  private static final double MAX_CLOCK_RATIO = 1.5;
+
+  /** The most that one tick adds to the silence, so that a pause of this node does not count. */
+  private static final long MAX_TICK_MILLIS = 250;
+
+  private final SiteContext context;
+  private final FailoverConfig config;
+  private long silenceMillis;
+  private long lastTickNanos;
+  private long observedPromise = Epochs.NONE;
+  private long observedSuspensionRevision;
+  private long suspensionEndNanos;
+
+  LeaseVoter(SiteContext context, FailoverConfig config) {
+    this.context = context;
+    this.config = config;
+    lastTickNanos = context.control().clock().getNanoTime();
+  }
+
+  /** Returns a lower bound of the time since the last request of the promised source. */
+  long getSilenceMillis() {
+    return silenceMillis;
+  }
+
+  void handleTick() {
+    SiteMetadata document = context.getDocument();
+    long elapsedMillis = (context.control().clock().getNanoTime() - lastTickNanos) / 1_000_000;
+    lastTickNanos += elapsedMillis * 1_000_000;
+    silenceMillis =
+        context.isCoordinator() && document.epoch() == observedPromise
+            ? silenceMillis + Math.min(elapsedMillis, MAX_TICK_MILLIS)
+            : 0;
+    observedPromise = document.epoch();
+    LeaseVote vote = document.voterState().leaseVote();
+    if (vote != null && vote.suspensionRevision() != observedSuspensionRevision) {
+      observedSuspensionRevision = vote.suspensionRevision();
+      suspensionEndNanos =
+          context
+              .control()
+              .computeDeadline(Duration.ofMillis((long) (MAX_CLOCK_RATIO * vote.leaseMillis())));
+    }
+  }
+
+  /** Returns the current document, for which {@link #isGranted} tells the answer. */
+  CompletableFuture<SiteMetadata> castVote(Request request) {
+    if (request.answered && request.site.equals(context.getDocument().sourceSite())) {
+      silenceMillis = 0;
+    }
+    return context.metadata().updateDocument(document -> applyRequest(document, request));
+  }
+
+  static boolean isGranted(SiteMetadata document, Request request) {
+    LeaseVote vote = document.voterState().leaseVote();
+    return vote != null
+        && vote.state() == LeaseVote.State.GRANTED
+        && vote.holder().equals(request.site)
+        && vote.epoch() >= request.epoch
+        && vote.leaseMillis() >= request.leaseMillis;
+  }
+
+  /** Returns {@code document} with the vote that the source's silence calls for. */
+  SiteMetadata computeDocument(SiteMetadata document) {
+    LeaseVote vote = document.voterState().leaseVote();
+    if (vote == null) {
+      return document.membership().failover().requiresLease()
+          ? suspendUnknownVote(document)
+          : document;
+    }
+    if (document.epoch() != observedPromise) {
+      return document;
+    }
+    return document.withLeaseVote(
+        switch (vote.state()) {
+          case GRANTED ->
+              vote.holder().equals(document.sourceSite()) && silenceMillis < vote.leaseMillis() / 2
+                  ? vote
+                  : vote.markSuspended(document.revision() + 1);
+          case SUSPENDED ->
+              hasLastGrantEnded(vote) && silenceMillis >= config.timeout().toMillis()
+                  ? LeaseVote.createExpired(document.epoch(), null)
+                  : vote;
+          case EXPIRED ->
+              vote.epoch() == document.epoch()
+                  ? vote
+                  : LeaseVote.createGranted(
+                      document.sourceSite(), document.epoch(), config.getLeaseMillis());
+        });
+  }
+
+  private SiteMetadata applyRequest(SiteMetadata document, Request request) {
+    LeaseVote vote = document.voterState().leaseVote();
+    if (vote == null) {
+      return suspendUnknownVote(document);
+    }
+    if (!request.answered || !request.site.equals(document.sourceSite())) {
+      return document;
+    }
+    if (vote.holder().equals(request.site)) {
+      return document.withLeaseVote(
+          LeaseVote.createGranted(
+              request.site,
+              Math.max(vote.epoch(), request.epoch),
+              Math.max(vote.leaseMillis(), request.leaseMillis)));
+    }
+    return hasLastGrantEnded(vote) || request.fence.releasesVote(vote)
+        ? document.withLeaseVote(
+            LeaseVote.createGranted(request.site, request.epoch, request.leaseMillis))
+        : document;
+  }
+
+  private boolean hasLastGrantEnded(LeaseVote vote) {
+    return switch (vote.state()) {
+      case GRANTED -> false;
+      case SUSPENDED ->
+          vote.suspensionRevision() == observedSuspensionRevision
+              && context.control().hasPassed(suspensionEndNanos);
+      case EXPIRED -> true;
+    };
+  }
+
+  private static SiteMetadata suspendUnknownVote(SiteMetadata document) {
+    return document.withLeaseVote(
+        LeaseVote.createGranted("", Epochs.NONE, FailoverConfig.MAX_LEASE_MILLIS)
+            .markSuspended(document.revision() + 1));
+  }
+}

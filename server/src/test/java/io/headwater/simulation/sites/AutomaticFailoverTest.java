@@ -1,0 +1,297 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.FailoverState.Mode;
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.operations.SiteOperations;
+import io.headwater.config.FailoverConfig;
+import io.headwater.keyspace.Failure;
+import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.simulation.sites.TimelyFailover.Outage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lease and the failover without an operator. {@link ExclusiveWriters} checks every write. */
+final class AutomaticFailoverTest {
+  private static final FailoverConfig AUTOMATIC =
+      new FailoverConfig(true, Duration.ofSeconds(10), Duration.ofSeconds(20));
+
+  private ScriptedSites sites;
+
+  @ParameterizedTest
+  @EnumSource
+  void writesResumeAndTheFormerSourceRejoins(Outage outage) {
+    startSites(3, 3);
+
+    Runnable repair = TimelyFailover.checkFailover(sites.deployment, sites.siteA, outage);
+    sites.runForSeconds(2);
+    repair.run();
+
+    sites.checkConvergence();
+    assertThat(sites.getStatus(sites.siteA).role()).isEqualTo(SiteStatus.Role.SINK);
+    assertThat(sites.getStatus(sites.siteB).failover()).isEqualTo(Mode.AUTOMATIC);
+  }
+
+  @Test
+  void sourceThatIsCutOffRefusesWritesAndResumesIfNoSinkTookOver() {
+    startSites(1, 3);
+    assertThat(isAcceptingWrites(sites.siteA)).isTrue();
+    assertThat(isAcceptingWrites(sites.siteB)).isFalse();
+    sites.isolateAllSites();
+    sites.runForSeconds(5);
+
+    assertThat(
+            sites.tryOperation(
+                    sites.findLeader(sites.siteA), ClientOperation.Kind.UPDATE, sites.getKey(0))
+                .failure)
+        .isEqualTo(Failure.NO_LEASE);
+    assertThat(isAcceptingWrites(sites.siteA)).isFalse();
+    assertThat(sites.getStatus(sites.siteA).waiting().cause()).contains("grants its lease");
+    sites.runForSeconds(60);
+    assertThat(sites.getStatus(sites.siteB).waiting().cause()).contains("only [site-b] agree");
+
+    sites.deployment.healLink(sites.siteA, sites.siteC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    assertFirstEpochEverywhere();
+  }
+
+  @Test
+  void sinksThatMeetLongAfterTheLossOfTheSourceTakeOver() {
+    startSites(1, 3);
+    sites.isolateAllSites();
+    sites.runForSeconds(60);
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+
+    sites.writeKey(sites.siteB, sites.getKey(0));
+  }
+
+  @Test
+  void sinkThatIsCutOffAloneStopsNoWriteAndFencesNobody() {
+    startSites(1, 3);
+    sites.deployment.cutLink(sites.siteA, sites.siteB);
+
+    assertWritesSucceedFor(sites.siteA, 30);
+    assertFirstEpochEverywhere();
+  }
+
+  @Test
+  void pauseOfBothSinksCausesNoFailover() {
+    startSites(1, 3);
+    List<Runnable> repairs =
+        sites.deployment.getOtherSites(sites.siteA).stream()
+            .map(sink -> TimelyFailover.startOutage(sites.deployment, sink, Outage.PAUSE))
+            .toList();
+    sites.runForSeconds(30);
+    sites.deployment.isolateSite(sites.siteA);
+    repairs.forEach(Runnable::run);
+    sites.runForSeconds(3);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(15);
+
+    assertFirstEpochEverywhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lossOfOneNodePerSiteCausesNoFailover(int nodeIndex) {
+    startSites(3, 3);
+    sites.deployment.sites.forEach(site -> site.nodes.get(nodeIndex).losePower());
+    sites.runForSeconds(3);
+
+    assertWritesSucceedFor(sites.siteA, 15);
+    assertFirstEpochEverywhere();
+  }
+
+  @Test
+  void mostAdvancedSinkTakesOver() {
+    startSites(1, 3);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.runForSeconds(5);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.deliverAllMessages();
+
+    sites.writeKey(sites.siteC, sites.getKey(0));
+  }
+
+  @Test
+  void sinksThatLagBeyondTheLimitWaitForAnOperator() {
+    startSites(1, 3);
+    // site-b has been current at its own last contact, but site-c has granted leases since.
+    sites.deployment.packets.filter = (_, _, _, message) -> message instanceof SourceMessage;
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(25);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.deliverAllMessages();
+    sites.deployment.network.healAll();
+    sites.runForSeconds(30);
+
+    assertThat(sites.getStatus(sites.siteB).waiting().cause()).contains("failover_max_lag");
+    assertThat(sites.getStatus(sites.siteC).waiting().cause()).contains("failover_max_lag");
+    sites.promoteSite(sites.siteB, 0);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+  }
+
+  @Test
+  void switchoverDoesNotWaitForTheLease() {
+    startSites(1, 3);
+    for (Site target : List.of(sites.siteB, sites.siteA)) {
+      sites.switchSource(sites.deployment.history.findNewestSource(), target);
+      sites.runForSeconds(1);
+
+      assertThat(sites.tryWrite(target, sites.getKey(0))).isTrue();
+    }
+  }
+
+  @Test
+  void promotionByAnOperatorWaitsForTheLeaseOfASourceWithASlowClock() {
+    startSites(1, 3);
+    for (Site sink : List.of(sites.siteB, sites.siteC)) {
+      sink.accelerateClocks(0.45, sites.deployment.simulator.getNanoTime(), Duration.ofSeconds(20));
+    }
+    sites.isolateSite(sites.siteA);
+
+    sites.promoteSite(sites.siteB, 0);
+
+    sites.runForSeconds(2);
+    assertThat(sites.tryWrite(sites.siteB, sites.getKey(0))).isTrue();
+    assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
+  }
+
+  @Test
+  void siteThatIsForcedAloneWritesAndReturnsToAutomaticFailover() {
+    startSites(1, 3);
+    sites.isolateAllSites();
+
+    sites.forcePromotion(sites.siteB, 0);
+
+    assertThat(sites.tryWrite(sites.siteB, sites.getKey(0))).isTrue();
+    assertThat(sites.getStatus(sites.siteB).failover()).isEqualTo(Mode.MANUAL);
+    sites.deployment.network.healAll();
+    waitForMode(sites.siteB, Mode.AUTOMATIC);
+  }
+
+  @Test
+  void sourceWritesAloneAfterTheForcedRemovalOfItsLostSinks() {
+    startSites(1, 3);
+    sites.isolateAllSites();
+    sites.runForSeconds(6);
+
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ true);
+
+    sites.writeKey(sites.siteA, sites.getKey(0));
+  }
+
+  @Test
+  void sinksDoNotReplaceASourceThatIsConfiguredForManualFailover() {
+    startSites(1, 3);
+    restartSource(FailoverConfig.DEFAULT);
+    waitForMode(sites.siteA, Mode.MANUAL);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.isolateSite(sites.siteA);
+
+    assertWritesSucceedFor(sites.siteA, 30);
+    assertFirstEpochEverywhere();
+  }
+
+  @Test
+  void sourceNeedsItsLeaseUntilAMajorityKnowsOfTheChangeToManualFailover() {
+    startSites(1, 3);
+    sites.isolateSite(sites.siteA);
+    restartSource(FailoverConfig.DEFAULT);
+
+    sites.writeKey(sites.siteB, sites.getKey(0));
+
+    assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
+  }
+
+  @Test
+  void changeToAutomaticFailoverRefusesNoWrite() {
+    sites = ScriptedSites.startSites(3);
+    restartSource(AUTOMATIC);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+
+    assertWritesSucceedFor(sites.siteA, 12);
+    assertThat(sites.getStatus(sites.siteB).failover()).isEqualTo(Mode.AUTOMATIC);
+  }
+
+  @Test
+  void twoSitesKeepManualFailover() {
+    startSites(1, 3);
+    sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
+    waitForMode(sites.siteA, Mode.MANUAL);
+    sites.isolateAllSites();
+
+    assertWritesSucceedFor(sites.siteA, 15);
+  }
+
+  @Test
+  void emptiedSinkGrantsTheLeaseWhileTheOtherIsCutOff() {
+    startSites(1, 3);
+    sites.wipeSite(sites.siteB);
+    sites.isolateSite(sites.siteC);
+    sites.runForSeconds(15);
+
+    assertWritesSucceedFor(sites.siteA, 10);
+  }
+
+  @Test
+  void minorityOfFiveSitesFencesNobody() {
+    startSites(1, 5);
+    sites.splitSites(sites.siteB, sites.siteC);
+
+    assertWritesSucceedFor(sites.siteA, 30);
+    assertFirstEpochEverywhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void randomSeedPasses(long index) {
+    new SimulationRun(SimulationRun.FIRST_FAILOVER_SEED + index, false).runSimulation();
+  }
+
+  private void startSites(int nodeCount, int siteCount) {
+    sites =
+        new ScriptedSites(
+            1, RunParameters.createDefault(nodeCount, 2, 12).withSiteCount(siteCount));
+    sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
+    sites.deployment.operator.endedCommands.enabled = true;
+    sites.startNodes();
+    waitForMode(sites.siteA, Mode.AUTOMATIC);
+    sites.deployment.clients.startLoad(15);
+    sites.runForSeconds(2);
+  }
+
+  private void restartSource(FailoverConfig config) {
+    sites.siteA.failover = config;
+    sites.siteA.nodes.forEach(SiteNode::killProcess);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+  }
+
+  private void waitForMode(Site site, Mode mode) {
+    sites.waitUntil(() -> sites.getStatus(site).failover() == mode);
+  }
+
+  private boolean isAcceptingWrites(Site site) {
+    return sites.runCommand(site, SiteOperations::isAcceptingWrites);
+  }
+
+  private void assertWritesSucceedFor(Site source, int seconds) {
+    for (int index = 0; index < 10 * seconds; index++) {
+      assertThat(sites.tryWrite(source, sites.getKey(0))).as("write %d", index).isTrue();
+      sites.runForSeconds(0.1);
+    }
+  }
+
+  private void assertFirstEpochEverywhere() {
+    assertThat(sites.deployment.sites)
+        .allMatch(site -> Epochs.getNumber(sites.getLog(site).state.getPromise()) == 1);
+  }
+}
