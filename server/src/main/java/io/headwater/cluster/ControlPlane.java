@@ -2,8 +2,8 @@ package io.headwater.cluster;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
-import io.headwater.cluster.leadership.LeaderBalancer;
 import io.headwater.cluster.failover.FailoverSupervisor;
+import io.headwater.cluster.leadership.LeaderBalancer;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.leadership.LeadershipObserver;
 import io.headwater.cluster.leadership.LocalLeadership;

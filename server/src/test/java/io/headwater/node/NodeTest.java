@@ -308,8 +308,11 @@ class NodeTest {
 
     assertThat(sendHttp("GET /healthz", "Host: localhost", "")).startsWith("HTTP/1.1 200");
     assertThat(sendHttp("GET /readyz", "Host: [::1]:1", "")).startsWith("HTTP/1.1 200");
-assertThat(sendHttp("GET /readyz?role=source", "Host: localhost", "")).startsWith("HTTP/1.1 200");
-assertThat(sendHttp("GET /readyz?role=leader", "Host: localhost", "")).startsWith("HTTP/1.1 400").contains("expected source");
+    assertThat(sendHttp("GET /readyz?role=source", "Host: localhost", ""))
+        .startsWith("HTTP/1.1 200");
+    assertThat(sendHttp("GET /readyz?role=leader", "Host: localhost", ""))
+        .startsWith("HTTP/1.1 400")
+        .contains("expected source");
     assertThat(sendHttp("GET /v1/status", "Host: localhost:1\r\nOrigin: http://localhost:1", ""))
         .contains("\"role\":\"source\"", "\"epoch\":1");
     assertThat(sendHttp("GET /metrics", "Host: 127.0.0.1", ""))

@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * requests return its tokens, so it refuses no writes for a command that has ended.
  */
 public final class DrainMessages {
-  /** Asks {@code sourceSite} to drain {@code epoch}, or a raise of it. */
-  public record Request(long requestId, String sourceSite, long epoch) {}
+  /**
+   * Asks {@code sourceSite} to drain {@code epoch}, or a raise of it. Without {@code permitsDrain},
+   * it asks only for a reply.
+   */
+  public record Request(long requestId, String sourceSite, long epoch, boolean permitsDrain) {}
 
   /**
    * The state of a request at the source. With neither a result nor a failure, it is in progress.
@@ -75,7 +78,10 @@ public final class DrainMessages {
   }
 
   public Exchange sendRequest(Request request) {
-    long token = tokensByRequestId.getOrDefault(request.requestId(), RequestLeases.NO_TOKEN);
+    long token =
+        request.permitsDrain()
+            ? tokensByRequestId.getOrDefault(request.requestId(), RequestLeases.NO_TOKEN)
+            : RequestLeases.NO_TOKEN;
     boolean sent =
         node.sendSiteMessage(
             request.sourceSite(),

@@ -40,6 +40,9 @@ final class PromotionCoordinator {
   /** The time for a drained source's promise, or for another command's candidacy. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
+  /** After this long, the sites are probed again before a failover. */
+  private static final Duration PLAN_LIFETIME = Duration.ofSeconds(1);
+
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
 
   private final SiteContext context;
@@ -155,29 +158,51 @@ final class PromotionCoordinator {
           .planCandidacy(options.getKind(), null, /* checksSource= */ false)
           .thenCompose(plan -> runCandidacy(plan.requireAccepted(), plan.candidacy()));
     }
-    return planner
-        .planCandidacy(options.getKind(), source, /* checksSource= */ options.restore())
-        .thenCompose(
-            plan ->
-                options.dryRun()
-                    ? CompletableFuture.completedFuture(planner.forecastPromotion(plan))
-                    : drainSource(document, plan.requireAccepted()));
+    CompletableFuture<Plan> probe =
+        planner.planCandidacy(options.getKind(), source, /* checksSource= */ options.restore());
+    if (options.dryRun()) {
+      return probe.thenApply(planner::forecastPromotion);
+    }
+    // A lost source's silence is measured during the probe.
+    SourceDrain drain = createDrain(source);
+    CompletableFuture<?> observation =
+        options.restore() || !document.listRemoteSites().contains(source)
+            ? CompletableFuture.completedFuture(null)
+            : drain.observeSource(probe);
+    return probe
+        .thenApply(Plan::requireAccepted)
+        .thenCompose(plan -> observation.thenCompose(_ -> drainSource(document, plan, drain)));
   }
 
-  private CompletableFuture<PromotionReport> drainSource(SiteMetadata document, Plan plan) {
+  private SourceDrain createDrain(String source) {
+    return new SourceDrain(context.control(), context.collector(), context.calls(), source);
+  }
+
+  private CompletableFuture<PromotionReport> drainSource(
+      SiteMetadata document, Plan plan, SourceDrain observed) {
     EpochRecord base = plan.findBaseEpoch();
     if (options.restore()
         || base == null
         || !document.listRemoteSites().contains(base.sourceSite())) {
       return runCandidacy(plan, plan.candidacy());
     }
-    return new SourceDrain(context.control(), context.collector(), context.calls(), base)
-        .drainSource()
+    long planExpiryNanos = context.control().computeDeadline(PLAN_LIFETIME);
+    return (base.sourceSite().equals(document.sourceSite())
+            ? observed
+            : createDrain(base.sourceSite()))
+        .drainSource(base.epoch())
         .thenCompose(
             reply -> {
               drainResult = reply.result();
-              return reply.result() == DrainResult.DRAINED
-                  ? runHandover(plan, base.sourceSite(), reply)
+              if (reply.result() == DrainResult.DRAINED) {
+                return runHandover(plan, base.sourceSite(), reply);
+              }
+              boolean planCurrent =
+                  reply.result() == DrainResult.UNREACHABLE
+                      && plan.quorum().findActiveSource() == null
+                      && !context.control().hasPassed(planExpiryNanos);
+              return planCurrent
+                  ? runCandidacy(plan, plan.candidacy())
                   : runFailover(base.sourceSite());
             });
   }

@@ -2,7 +2,6 @@ package io.headwater.cluster.operations;
 
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.DrainResult;
-import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.DrainMessages.Exchange;
@@ -10,6 +9,7 @@ import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.link.Bottleneck;
+import io.headwater.record.Epochs;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.Collection;
@@ -45,7 +45,7 @@ final class SourceDrain {
   private final StatusCollector collector;
   private final CallClient calls;
 
-  private final DrainMessages.Request request;
+  private DrainMessages.Request request;
 
   private long lastPollNanos;
   private long silenceNanos;
@@ -55,17 +55,28 @@ final class SourceDrain {
   private @Nullable String handshakeRefusal;
 
   SourceDrain(
-      ControlContext context, StatusCollector collector, CallClient calls, EpochRecord epoch) {
+      ControlContext context, StatusCollector collector, CallClient calls, String sourceSite) {
     this.context = context;
     this.collector = collector;
     this.calls = calls;
     this.request =
-        new DrainMessages.Request(context.random().nextLong(), epoch.sourceSite(), epoch.epoch());
+        new DrainMessages.Request(
+            context.random().nextLong(), sourceSite, Epochs.NONE, /* permitsDrain= */ false);
     this.lastPollNanos = context.clock().getNanoTime();
   }
 
+  /** Measures the source's silence until {@code end} completes, and has no effect there. */
+  CompletableFuture<?> observeSource(CompletableFuture<?> end) {
+    return context
+        .pollUntil(this::pollSource, _ -> end.isDone(), context.computeDeadline(TOTAL_TIMEOUT))
+        .exceptionally(_ -> Reply.IN_PROGRESS);
+  }
+
   /** Returns a reply that has a result. Fails if the source is reachable but is not drained. */
-  CompletableFuture<Reply> drainSource() {
+  CompletableFuture<Reply> drainSource(long epoch) {
+    request =
+        new DrainMessages.Request(
+            request.requestId(), request.sourceSite(), epoch, /* permitsDrain= */ true);
     return context
         .pollUntil(
             this::pollSource,

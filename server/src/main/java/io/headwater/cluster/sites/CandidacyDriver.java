@@ -18,9 +18,11 @@ import io.headwater.replication.takeover.PromotionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -90,6 +92,9 @@ final class CandidacyDriver {
     /** A site that was silent during the probe delays a round, so it is asked only if needed. */
     boolean asksAllMembers;
 
+    /** By site, the answers that were requested together with its first promise. */
+    final Map<String, CompletableFuture<Optional<SiteAnswer>>> earlyAnswers = new HashMap<>();
+
     Attempt(long epoch) {
       this.epoch = epoch;
     }
@@ -149,7 +154,7 @@ final class CandidacyDriver {
       boolean handover = candidacy.kind() == Kind.HANDOVER;
       return SiteQueries.collectResults(
               handover ? List.of(document.sourceSite()) : candidacy.expectedSites(),
-              site -> queries.requestPromise(site, document),
+              site -> requestPromiseAndAnswers(site, document),
               CandidacyDriver::hasPromise)
           .thenCompose(
               replies ->
@@ -188,8 +193,7 @@ final class CandidacyDriver {
           asksAllMembers
               ? document.membership().listMembersExcept(context.getSiteName())
               : candidacy.expectedSites());
-      return SiteQueries.collectResults(
-              sites, site -> queries.freezeSite(site, document), _ -> false)
+      return SiteQueries.collectResults(sites, site -> freezeSite(site, document), _ -> false)
           .thenCompose(
               answers -> {
                 var quorum = new PromotionQuorum(context.getSiteName(), answers, partitions);
@@ -214,6 +218,29 @@ final class CandidacyDriver {
                                         _ -> forkPartitions(quorum, candidacy.kind(), partitions))
                                 : CompletableFuture.completedFuture(null));
               });
+    }
+
+    private CompletableFuture<Optional<PromiseReply>> requestPromiseAndAnswers(
+        String site, SiteMetadata document) {
+      CompletableFuture<Optional<PromiseReply>> promise = queries.requestPromise(site, document);
+      CompletableFuture<Map<Integer, PartitionAnswer>> answers =
+          queries.requestAnswers(site, epoch);
+      earlyAnswers.put(
+          site,
+          promise.thenCompose(
+              reply ->
+                  reply.isPresent() && reply.get().refusal() == null
+                      ? answers.thenApply(
+                          pages -> Optional.of(new SiteAnswer(reply.get().report(), pages)))
+                      : CompletableFuture.completedFuture(Optional.empty())));
+      return promise;
+    }
+
+    private CompletableFuture<Optional<SiteAnswer>> freezeSite(String site, SiteMetadata document) {
+      CompletableFuture<Optional<SiteAnswer>> early = earlyAnswers.remove(site);
+      return early == null || (early.isDone() && early.join().isEmpty())
+          ? queries.freezeSite(site, document)
+          : early;
     }
 
     /** A forced promotion gives up a sink that has answered its probe only after a timeout. */

@@ -168,7 +168,7 @@ public final class SiteQueries {
     return collected;
   }
 
-  private CompletableFuture<Map<Integer, PartitionAnswer>> requestAnswers(String site, long epoch) {
+  CompletableFuture<Map<Integer, PartitionAnswer>> requestAnswers(String site, long epoch) {
     CompletableFuture<Map<Integer, PartitionAnswer>> result =
         CompletableFuture.completedFuture(new TreeMap<>());
     for (int first = 0; first < context.getPartitions().size(); first += PAGE_PARTITION_COUNT) {

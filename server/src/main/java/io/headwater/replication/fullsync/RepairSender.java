@@ -206,12 +206,16 @@ final class RepairSender {
     Chunk listing = listings.remove();
     List<Candidate> candidates = listing.candidates;
 
+    // A donor's link has been idle, so its rate says nothing, and no live write waits behind a
+    // chunk.
     long maxBytes =
-        (long)
-            Math.clamp(
-                window.getLink().getBytesPerSecond() * CHUNK_SECONDS / linkBytesPerRecordByte,
-                MIN_CHUNK_BYTES,
-                MAX_CHUNK_BYTES);
+        stream.isFrozen()
+            ? MAX_CHUNK_BYTES
+            : (long)
+                Math.clamp(
+                    window.getLink().getBytesPerSecond() * CHUNK_SECONDS / linkBytesPerRecordByte,
+                    MIN_CHUNK_BYTES,
+                    MAX_CHUNK_BYTES);
     int end = 0;
     long requestBytes = 0;
     for (long byteCount = 0;
