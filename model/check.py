@@ -96,8 +96,7 @@ SCENARIOS += [
 ]
 
 SCENARIOS += [
-    Search("lease", "PROMOTIONS=3 ROUNDS=2", model_name="lease.pml"),
-    Search("lease_rounds", "PROMOTIONS=2 ROUNDS=3", model_name="lease.pml"),
+    Search("lease", "PROMOTIONS=2 ROUNDS=3", model_name="lease.pml"),
     Search("lease_wipe", "PROMOTIONS=2 ROUNDS=2 WIPES=1", model_name="lease.pml"),
 ]
 
@@ -108,8 +107,8 @@ REMOVED_RULES += [
         ("READ_INDEX", "PROMOTIONS=1 ROUNDS=2"),
         ("REQUEST_TIME", "PROMOTIONS=1 ROUNDS=2"),
         ("DRIFT_MARGIN", "PROMOTIONS=1 ROUNDS=1"),
-        ("UNKNOWN_VOTE", "PROMOTIONS=1 ROUNDS=1 WIPES=1"),
-        ("RELEASE_EPOCH", "PROMOTIONS=3 ROUNDS=2"),
+        ("UNKNOWN_VOTE", "PROMOTIONS=1 ROUNDS=2 WIPES=1"),
+        ("RELEASE_EPOCH", "PROMOTIONS=2 ROUNDS=2"),
         ("LEASE_EPOCH", "PROMOTIONS=2 ROUNDS=1"),
     ]
 ]

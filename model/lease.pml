@@ -30,8 +30,7 @@
 typedef Site {
   byte promise;            /* of its metadata */
   byte forked_epoch;       /* 0 once its partitions are fenced */
-  byte fenced_sites;       /* whose partitions had promised at its last fork */
-  byte fence_epoch;
+  byte fence_epoch;        /* the last that its partitions have promised; any request may prove it */
   byte holder;             /* of its vote */
   byte vote_epoch;
   bool suspended;
@@ -62,16 +61,16 @@ hidden byte writer_count;
 #endif
 
 #ifdef WITHOUT_RELEASE_EPOCH
-#define PRECEDES_FENCE(voter, site) true
+#define MIN_FENCE_EPOCH(voter) 1
 #else
-#define PRECEDES_FENCE(voter, site) (sites[voter].vote_epoch < sites[site].fence_epoch)
+#define MIN_FENCE_EPOCH(voter) (sites[voter].vote_epoch + 1)
 #endif
 
-#define IS_RELEASED(voter, site) \
-  ((sites[site].fenced_sites & MASK(sites[voter].holder)) && PRECEDES_FENCE(voter, site))
+#define IS_RELEASED(voter) \
+  (sites[voter].holder != NO_SITE && sites[sites[voter].holder].fence_epoch >= MIN_FENCE_EPOCH(voter))
 
 #define MAY_TAKE_VOTE(voter, site) \
-  (sites[voter].holder == site || (sites[voter].suspended && sites[voter].suspension_ticks == 0) || IS_RELEASED(voter, site))
+  (sites[voter].holder == site || (sites[voter].suspended && sites[voter].suspension_ticks == 0) || IS_RELEASED(voter))
 
 inline check_writers() {
   writer_count = 0;
@@ -120,11 +119,10 @@ inline promote_site(site, other_site, third_answers) {
   last_epoch++;
   printf("promote site=%d with=%d all=%d\n", site, other_site, third_answers);
   source_of[last_epoch] = site;
-  sites[site].fenced_sites = (third_answers -> 7 : MASK(site) | MASK(other_site));
-  sites[site].fence_epoch = last_epoch;
   for (site_index : 0 .. SITE_COUNT - 1) {
     if
-    :: sites[site].fenced_sites & MASK(site_index) ->
+    :: third_answers || site_index == site || site_index == other_site ->
+       sites[site_index].fence_epoch = last_epoch;
        sites[site_index].promise = last_epoch;
        sites[site_index].forked_epoch = 0
     :: else

@@ -8,6 +8,7 @@ import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.sites.BackgroundStep;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
+import io.headwater.link.Bottleneck;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -42,17 +43,22 @@ final class FailoverElection {
   /** Ballots are made at different times, so a smaller difference leaves the order to the names. */
   private static final long LAG_TOLERANCE_MILLIS = 1000;
 
+  /** A request can wait behind a large value. It has this long to arrive once the link is free. */
+  private static final Duration BACKLOG_DELAY = Duration.ofSeconds(3);
+
   private final SiteContext context;
   private final LeaseVoter voter;
   private final Duration maxLag;
   private final BackgroundStep step;
   private boolean majorityObserved;
   private long majorityStartNanos;
+  private long backlogExpiryNanos;
 
   FailoverElection(SiteContext context, LeaseVoter voter, Duration maxLag) {
     this.context = context;
     this.voter = voter;
     this.maxLag = maxLag;
+    backlogExpiryNanos = context.control().clock().getNanoTime();
     step = new BackgroundStep(context.control(), "the automatic failover");
   }
 
@@ -107,10 +113,18 @@ final class FailoverElection {
         .getSiteStatus()
         .thenApply(
             status -> {
+              if (status.listLinks(document.sourceSite()).stream()
+                  .anyMatch(link -> link.inbound().bottleneck() != Bottleneck.NONE)) {
+                backlogExpiryNanos = context.control().computeDeadline(BACKLOG_DELAY);
+              }
               SiteStatus.Progress progress = status.upstream();
               long lagMillis =
                   progress == null ? Long.MAX_VALUE : (long) (progress.lagSeconds() * 1000);
-              return new Ballot(document.epoch(), true, silenceMillis, lagMillis);
+              return new Ballot(
+                  document.epoch(),
+                  context.control().hasPassed(backlogExpiryNanos),
+                  silenceMillis,
+                  lagMillis);
             });
   }
 

@@ -3,6 +3,8 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.ByteWriter;
+import io.headwater.cluster.model.FailoverState;
+import io.headwater.config.FailoverConfig;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -11,6 +13,7 @@ import io.headwater.record.Records;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.transport.Network;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +85,21 @@ final class ApparentSilenceTest {
   }
 
   @Test
+  void largeFramesToBothSinksCauseNoAutomaticFailover() {
+    sites.siteA.failover = new FailoverConfig(true, Duration.ofSeconds(10), Duration.ofMinutes(5));
+    sites.siteA.nodes.forEach(SiteNode::killProcess);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+    sites.waitUntil(() -> sites.getStatus(sites.siteB).failover() == FailoverState.Mode.AUTOMATIC);
+    narrowLink(sites.siteC);
+    occupyLink(sites.siteB);
+
+    sites.runForSeconds(90);
+
+    assertThat(sites.getStatus(sites.siteB).source()).isEqualTo(sites.siteA.name);
+    assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+  }
+
+  @Test
   void promotionIsRefusedWhileTheSourceRefusesHandshakes() {
     SiteNode node = sites.siteA.nodes.getFirst();
     node.killProcess();
@@ -125,9 +143,7 @@ final class ApparentSilenceTest {
   /** Writes a value that takes a minute to reach {@code sink}. */
   private void occupyLink(Site sink) {
     deployment.history.recording = false;
-    var bottleneck = new SimulatedBottleneck(deployment.simulator, LINK_BYTES_PER_SECOND);
-    deployment.forEachHostPair(
-        sites.siteA, sink, (from, to) -> deployment.network.setBottleneck(from, to, bottleneck));
+    narrowLink(sink);
     byte[] value = new byte[60 * LINK_BYTES_PER_SECOND];
     deployment.random.nextBytes(value);
     sites
@@ -135,5 +151,11 @@ final class ApparentSilenceTest {
         .submitRequest(
             core -> core.submitWrites(0, List.of(new LargeWrite(sites.getKey(0).key, value))));
     sites.runForSeconds(5);
+  }
+
+  private void narrowLink(Site sink) {
+    var bottleneck = new SimulatedBottleneck(deployment.simulator, LINK_BYTES_PER_SECOND);
+    deployment.forEachHostPair(
+        sites.siteA, sink, (from, to) -> deployment.network.setBottleneck(from, to, bottleneck));
   }
 }

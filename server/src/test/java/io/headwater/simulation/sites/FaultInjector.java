@@ -146,6 +146,7 @@ final class FaultInjector {
             Fault.ONE_WAY_LINK_CUT,
             Fault.LINK_FLAP,
             Fault.LINK_DELAY,
+            Fault.NARROW_LINK,
             Fault.PACKET_FAULTS,
             Fault.PARTITION_STALL,
             Fault.SINK_PAUSE,
