@@ -28,3 +28,6 @@ Witness sites, which would vote without data, are not built. A deployment needs 
 ## Results
 
 Without any one of its seven rules, Spin finds two writers. `RemovedRuleTest` removes two of them from the server.
+
+Reading found one fault that 150 seeds had not: a large value on a slow link delays the lease requests behind it, and the sinks replaced a healthy source.
+A site now abstains while the source's data occupies its link. The source still refuses writes meanwhile; only a second connection would avoid that.
