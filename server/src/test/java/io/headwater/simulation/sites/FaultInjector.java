@@ -127,7 +127,6 @@ final class FaultInjector {
     return faults;
   }
 
-  /** Returns a random subset of the faults that affect a takeover. */
   /** Returns faults without a forced command, so that the lease must hold throughout. */
   static List<Fault> drawFailoverFaults(RandomGenerator random) {
     List<Fault> faults =
@@ -163,6 +162,7 @@ final class FaultInjector {
     return faults;
   }
 
+  /** Returns a random subset of the faults that affect a takeover. */
   static List<Fault> drawTakeoverFaults(RandomGenerator random) {
     List<Fault> faults =
         new ArrayList<>(

@@ -106,7 +106,6 @@ final class Site {
     return "site-" + (char) ('a' + index);
   }
 
-  /** Gives the site its initial nodes, stopped and with empty disks. */
   /**
    * Lets all clocks of the site run faster by {@code excess}, such as 0.1, for {@code duration}.
    */
@@ -116,6 +115,7 @@ final class Site {
     maxClockOffsetMillis += drift.getTotalMillis() - previousMillis;
   }
 
+  /** Gives the site its initial nodes, stopped and with empty disks. */
   void installNodes(Deployment deployment) {
     addressesReset |= nextNodeId > initialNodeCount;
     joiningNode = null;
