@@ -342,10 +342,14 @@ final class CheckersTest {
   @Test
   void rejectsTwoWritersInAnAutomaticFailover() {
     var checker = new ExclusiveWriters();
+    var failover = new Event.AutomaticFailover("a", "b", toMicros(5), toMicros(100));
     new HistoryBuilder("register")
-        .addEvent(new Event.AutomaticFailover("a", "b", toMicros(5), toMicros(100)))
+        .addEvent(failover)
         .addSet("a", 10, "x")
-        .assertRejected(checker, "no write was acknowledged")
+        .assertRejected(checker, "no write was acknowledged");
+    new HistoryBuilder("register")
+        .addEvent(failover)
+        .addSet("a", 10, "x")
         .addSet("b", 20, "y")
         .assertAccepted(checker)
         .addSet("a", 30, "z")
