@@ -31,10 +31,28 @@ The threshold for steal comes from 259 samples of 15 loaded nodes. The first gue
 A yes-or-no rule flaps on a machine of half the speed: it is slow with a full share and fast with none. So a node has a weight, which falls by 0.5 and rises by 0.25, with a backoff
 after each rise that fails. In `SlowNodeDetectorTest`, a node that can carry 0.6 spends under 1/30 of an hour above 0.5. The weight is an input of the [leader plan](load-balance.md), which also spreads the shed load.
 
-A follower costs about half of a leader's CPU time, so a replica set may shed at most 40% of its weight. Two mistakes, both found by `SlowNodeTest`:
+A follower costs about half of a leader's CPU time, so a replica set may shed only a part of its weight. Two mistakes, both found by `SlowNodeTest`:
 
 - Three stolen nodes each saw room for one more step, took it in the same second, and left all leaders to two nodes. A node now assumes that peers with its weight take the same step.
 - When all nodes slowed down together, each compared its last sample with its peers' means of 10 s, and was degraded. Its own mean must now exceed theirs too.
+
+## The first rules made real machines slower
+
+With 9 GB of data on nodes of 3 GiB, the site fell to about 65% of its rate. Those rules shed up to 40% of the weight after 8 s, and took it back within 40 s. Three things were wrong:
+
+- A move was assumed to be free. A new leader's cache is cold, because followers cache nothing.
+- A healthy node that had received leaders saw disk reads of 18 to 22 ms, took that for a fault, and went to 0. Another then led up to 20 of 32 partitions, and can carry about 11.
+- Periods of steal time of 10 to 20 s moved leaders twice.
+
+Now only a severe delay acts at once and without a limit. Others are ignored above 1.25 times an equal share of the requests, and shed a quarter at most. While the data exceeds the memory, they are also ignored for
+60 s after a new leader, detection takes 20 s, and a moved partition stays for 3 minutes. `LoadBalanceTest` models wandering steal time and cold caches for 10 minutes:
+
+| Rules | Leader moves | Most leaders on a node, of 30 | Healthy nodes degraded |
+|---|--:|--:|---|
+| First | 103 | 17 | Yes |
+| Now | 19 | 8 | No |
+
+The price is that a moderate fault keeps half of its leaders for longer, or for good if two peers are slow too.
 
 ## Not done
 

@@ -148,8 +148,8 @@ public final class ControlPlane {
             this::handleNewDocument);
     directory = new LeaderDirectory(context, metadata);
     peerClocks = new PeerClocks(context.clock());
-    balancer = new LeaderBalancer(context, metadata, directory);
     monitor = new NodeMonitor(context, directory, node);
+    balancer = new LeaderBalancer(context, metadata, directory, monitor);
     leadership = new LocalLeadership(context, metadata, directory, balancer, monitor, node);
     writeLease = new WriteLease(context.clock());
     server = new CallServer(context);

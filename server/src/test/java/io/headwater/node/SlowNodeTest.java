@@ -146,7 +146,7 @@ class SlowNodeTest {
         host.stealShare = 0.45;
         deployment.simulator.schedule(FAULT_DURATION, () -> host.stealShare = 0);
       }
-      case COMPACTION, DISK_SYNC ->
+      case COMPACTION, TASK_QUEUE, DISK_SYNC ->
           throw new IllegalArgumentException("not simulated: " + resource);
       case DISK_READ ->
           host.process.probeSlowDisk(host.diskReadDelays, Duration.ofMillis(50), FAULT_DURATION);

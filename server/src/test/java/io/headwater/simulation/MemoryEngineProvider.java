@@ -21,6 +21,7 @@ public final class MemoryEngineProvider implements EngineProvider {
   private final Executor flushExecutor;
   private int maxReplicaCount = Integer.MAX_VALUE;
   private long writeBufferBytes;
+  private long fileBytes;
 
   /** Creates a provider of empty engines. */
   public MemoryEngineProvider(long seed, Executor flushExecutor) {
@@ -62,7 +63,11 @@ public final class MemoryEngineProvider implements EngineProvider {
 
   @Override
   public StoreStatus getStatus() {
-    return new StoreStatus(null, false, false, 0, 0, 0, 0, maxReplicaCount);
+    return new StoreStatus(null, false, false, fileBytes, 0, 0, 0, maxReplicaCount);
+  }
+
+  public void setFileBytes(long fileBytes) {
+    this.fileBytes = fileBytes;
   }
 
   public void setMaxReplicaCount(int maxReplicaCount) {

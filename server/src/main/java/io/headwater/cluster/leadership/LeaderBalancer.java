@@ -30,6 +30,11 @@ public final class LeaderBalancer {
   /** Outlasts a burst of requests, or the restart of a node. */
   private static final Duration IMBALANCE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** While moves are costly: the same, and how long a partition then stays at its new leader. */
+  private static final Duration COSTLY_IMBALANCE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration COSTLY_HOLD_TIME = Duration.ofMinutes(3);
+
   /** The weight of one heartbeat in a partition's request rate, which averages over about 5 s. */
   private static final double RATE_SMOOTHING = 0.1;
 
@@ -39,6 +44,11 @@ public final class LeaderBalancer {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
+  private final NodeMonitor monitor;
+
+  /** For each partition that the plan has moved while moves were costly, when it may move again. */
+  private final Map<Integer, Long> holdEndsNanos = new TreeMap<>();
+
   private final Map<Integer, Double> requestRates = new TreeMap<>();
   private final Map<Integer, Double> lastRequestRates = new TreeMap<>();
   private SortedMap<Integer, Integer> assignments = new TreeMap<>();
@@ -47,7 +57,12 @@ public final class LeaderBalancer {
   private long nextPlanNanos;
   private long imbalanceDeadlineNanos;
 
-  public LeaderBalancer(ControlContext context, MetadataGroup metadata, LeaderDirectory directory) {
+  public LeaderBalancer(
+      ControlContext context,
+      MetadataGroup metadata,
+      LeaderDirectory directory,
+      NodeMonitor monitor) {
+    this.monitor = monitor;
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
@@ -91,11 +106,17 @@ public final class LeaderBalancer {
 
   public void handleTick() {
     if (!isPlanner(context.getLocalNodeId())) {
-      imbalanceDeadlineNanos = context.computeDeadline(IMBALANCE_TIMEOUT);
+      restartImbalanceTimer();
     } else if (context.hasPassed(nextPlanNanos)) {
       nextPlanNanos = context.computeDeadline(PLAN_PERIOD);
       planLeaders(metadata.getDocument().layout());
     }
+  }
+
+  private void restartImbalanceTimer() {
+    imbalanceDeadlineNanos =
+        context.computeDeadline(
+            monitor.areMovesCostly() ? COSTLY_IMBALANCE_TIMEOUT : IMBALANCE_TIMEOUT);
   }
 
   private boolean isPlanner(int nodeId) {
@@ -127,6 +148,8 @@ public final class LeaderBalancer {
         findMaxNodeRate(requestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
     double[] loads = computeLoads(loadAware ? requestRates : Map.of(), leaders.length);
     var planner = new LeaderPlanner(replicas, loads, weights, leaders);
+    holdEndsNanos.values().removeIf(context::hasPassed);
+    planner.holdPartitions(holdEndsNanos.keySet());
     if (!reducedWeights.isEmpty()) {
       planner.evictLeaders();
     }
@@ -143,12 +166,15 @@ public final class LeaderBalancer {
       imbalanced = false;
     }
     if (!imbalanced) {
-      imbalanceDeadlineNanos = context.computeDeadline(IMBALANCE_TIMEOUT);
+      restartImbalanceTimer();
     }
     lastReducedWeights = reducedWeights;
     SortedMap<Integer, Integer> next = new TreeMap<>();
     for (int partition = 0; partition < leaders.length; partition++) {
       int leader = planner.getLeader(partition);
+      if (leader != leaders[partition] && monitor.areMovesCostly()) {
+        holdEndsNanos.put(partition, context.computeDeadline(COSTLY_HOLD_TIME));
+      }
       boolean assigned = leader != leaders[partition] || isAssigned(partition, leader);
       if (assigned && leader != replicas.get(partition).getFirst() && weights.containsKey(leader)) {
         next.put(partition, leader);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ final class LeaderPlanner {
   private final int[] leaders;
   private final SortedMap<Integer, Double> nodeLoads = new TreeMap<>();
   private final double meanUtilization;
+  private Set<Integer> heldPartitions = Set.of();
 
   /**
    * @param replicas for each partition, the nodes that can lead it, with the default leader first
@@ -57,6 +59,11 @@ final class LeaderPlanner {
     return leaders[partition];
   }
 
+  /** Keeps {@code partitions} at their leaders, unless those have no weight. */
+  void holdPartitions(Set<Integer> partitions) {
+    heldPartitions = partitions;
+  }
+
   /** Moves the leaders of nodes without a weight, the busiest partition first. */
   void evictLeaders() {
     SortedSet<Integer> partitions =
@@ -80,7 +87,8 @@ final class LeaderPlanner {
   void restoreDefaultLeaders() {
     int[] defaults = leaders.clone();
     for (int partition = 0; partition < leaders.length; partition++) {
-      if (weights.containsKey(replicas.get(partition).getFirst())) {
+      if (weights.containsKey(replicas.get(partition).getFirst())
+          && !heldPartitions.contains(partition)) {
         defaults[partition] = replicas.get(partition).getFirst();
       }
     }
@@ -131,7 +139,7 @@ final class LeaderPlanner {
     int bestPartition = -1;
     int bestTarget = -1;
     for (int partition = 0; partition < leaders.length; partition++) {
-      if (leaders[partition] != nodeId) {
+      if (leaders[partition] != nodeId || heldPartitions.contains(partition)) {
         continue;
       }
       double remaining = computeUtilization(nodeId, -loads[partition]);

@@ -7,6 +7,7 @@ import io.headwater.cluster.model.Resource;
 import io.headwater.cluster.rpc.ControlMessage.Measurements;
 import io.headwater.cluster.rpc.ControlMessage.Probe;
 import io.headwater.raft.RaftGroup;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class NodeMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
 
-  /** Above this multiple of the peers' median load, the load explains a wait behind other tasks. */
-  private static final int MAX_COMPARABLE_LOAD_RATIO = 2;
+  /** Above this multiple of an equal share of the requests, the load explains delays. */
+  private static final double MAX_FAIR_LOAD_RATIO = 1.25;
+
+  /** The time in which a new leader's cache fills, if moves are costly. */
+  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(60);
 
   /** Twice the two waits of a round trip, because both figures are noisy. */
   private static final int LOCAL_WAIT_FACTOR = 4;
@@ -35,6 +39,8 @@ public final class NodeMonitor {
   private Map<Integer, RequestCount> lastRequestCounts = Map.of();
   private Measurements measurements = Measurements.NONE;
   private long lastSampleNanos;
+  private long warmUpEndNanos;
+  private boolean movesCostly;
 
   public NodeMonitor(ControlContext context, LeaderDirectory directory, LocalNode node) {
     this.context = context;
@@ -42,10 +48,18 @@ public final class NodeMonitor {
     this.node = node;
     roundTrips = new RoundTripMeter(context);
     lastSampleNanos = context.clock().getNanoTime();
+    warmUpEndNanos = lastSampleNanos;
   }
 
   Measurements getMeasurements() {
     return measurements;
+  }
+
+  /**
+   * Returns whether there is load and the data exceeds the memory, so a new leader reads the disk.
+   */
+  boolean areMovesCostly() {
+    return movesCostly;
   }
 
   /** Call this on the consensus scheduler, so that a round trip includes no other queue. */
@@ -62,28 +76,19 @@ public final class NodeMonitor {
     }
     lastSampleNanos += elapsedNanos;
     SortedMap<Integer, Integer> requestRates = sampleRequestRates(elapsedNanos / 1e9);
-    List<Measurements> peers =
-        listPeers().stream()
-            .map(directory::getMeasurements)
-            .filter(peer -> !peer.health().delays().isEmpty())
-            .toList();
+    measurements = new Measurements(measurements.health(), requestRates);
     LocalNode.Delays delays = node.pollDelays();
-    boolean busy = replaying || isBusierThanPeers(peers);
     detector.addSample(
         Map.of(
-            Resource.CPU_STEAL,
-            delays.stealShare(),
-            Resource.COMPACTION,
-            node.getStoreStatus().compactionPressure(),
+            Resource.CPU_STEAL, delays.stealShare(),
+            Resource.COMPACTION, node.getStoreStatus().compactionPressure(),
             Resource.DISK_READ,
-            Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
-            Resource.CPU,
-            (busy ? delays.schedulingNanos() : delays.queueingNanos()) / 1e9,
-            Resource.DISK_SYNC,
-            delays.logSyncNanos() / 1e9,
-            Resource.NETWORK,
-            computeNetworkNanos(delays) / 1e9),
-        replaying ? List.of() : peers.stream().map(Measurements::health).toList());
+                Math.max(0, delays.diskReadNanos() - delays.schedulingNanos()) / 1e9,
+            Resource.CPU, delays.schedulingNanos() / 1e9,
+            Resource.TASK_QUEUE, delays.queueingNanos() / 1e9,
+            Resource.DISK_SYNC, delays.logSyncNanos() / 1e9,
+            Resource.NETWORK, computeNetworkNanos(delays) / 1e9),
+        assessConditions(replaying));
     logChange(detector.getHealth());
     measurements = new Measurements(detector.getHealth(), requestRates);
   }
@@ -103,13 +108,31 @@ public final class NodeMonitor {
         0, roundTrips.pollMajorityRoundTripNanos() - LOCAL_WAIT_FACTOR * delays.queueingNanos());
   }
 
-  private boolean isBusierThanPeers(List<Measurements> peers) {
-    long[] rates = peers.stream().mapToLong(Measurements::sumRequestRates).sorted().toArray();
-    return rates.length > 0
-        && measurements.sumRequestRates()
-            > Math.max(
-                LeaderBalancer.MIN_BALANCED_REQUEST_RATE,
-                MAX_COMPARABLE_LOAD_RATIO * rates[rates.length / 2]);
+  private SlowNodeDetector.Conditions assessConditions(boolean replaying) {
+    List<Integer> peerIds = listPeers();
+    List<Measurements> peers =
+        peerIds.stream()
+            .filter(directory::acceptsLeadership)
+            .map(directory::getMeasurements)
+            .toList();
+    long localRate = measurements.sumRequestRates();
+    long totalRate = localRate + peers.stream().mapToLong(Measurements::sumRequestRates).sum();
+    double fairRate = totalRate / (peerIds.size() + 1.0);
+    movesCostly =
+        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE
+            && node.getStoreStatus().fileBytes() > context.config().node().memoryBytes();
+    boolean busy =
+        localRate
+                > Math.max(LeaderBalancer.MIN_BALANCED_REQUEST_RATE, MAX_FAIR_LOAD_RATIO * fairRate)
+            || (movesCostly && !context.hasPassed(warmUpEndNanos));
+    return new SlowNodeDetector.Conditions(
+        peers.stream()
+            .map(Measurements::health)
+            .filter(peer -> !replaying && !peer.delays().isEmpty())
+            .toList(),
+        peerIds.size() - peers.size(),
+        busy,
+        movesCostly);
   }
 
   /** Omits the partitions that this node has not led for the whole period. */
@@ -126,6 +149,8 @@ public final class NodeMonitor {
                 RequestCount last = lastRequestCounts.get(partition);
                 if (last != null && last.term() == status.term()) {
                   rates.put(partition, (int) ((count - last.count()) / elapsedSeconds));
+                } else {
+                  warmUpEndNanos = context.computeDeadline(WARM_UP_PERIOD);
                 }
               }
             });

@@ -10,6 +10,8 @@ public enum Resource {
   COMPACTION,
   DISK_READ,
   CPU,
+  /** The wait of a task for the threads that run requests. */
+  TASK_QUEUE,
   DISK_SYNC,
   NETWORK;
 

@@ -23,7 +23,8 @@ class SlowNodeDetectorTest {
 
     for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
       double delaySeconds = detector.getHealth().leaderWeight() > 0.6 ? 0.05 : 0.001;
-      detector.addSample(createDelays(delaySeconds), Collections.nCopies(4, FAST_PEER));
+      detector.addSample(
+          createDelays(delaySeconds), createConditions(Collections.nCopies(4, FAST_PEER)));
       weights.add(detector.getHealth().leaderWeight());
     }
 
@@ -33,7 +34,7 @@ class SlowNodeDetectorTest {
 
   /** The load that one node sheds saturates the next, so a detector without a limit would cycle. */
   @Test
-  void overloadNeverShedsMoreThanTwoNodesOfFive() {
+  void overloadNeverShedsMoreThanAQuarterOfTheWeight() {
     List<SlowNodeDetector> detectors = Stream.generate(SlowNodeDetector::new).limit(5).toList();
 
     for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
@@ -44,10 +45,13 @@ class SlowNodeDetectorTest {
       for (int index = 0; index < 5; index++) {
         List<NodeHealth> peers = new ArrayList<>(healths);
         peers.remove(index);
-        detectors.get(index).addSample(createDelays(index == saturatedIndex ? 0.1 : 0.001), peers);
+        detectors
+            .get(index)
+            .addSample(
+                createDelays(index == saturatedIndex ? 0.1 : 0.001), createConditions(peers));
       }
       assertThat(healths.stream().mapToDouble(NodeHealth::leaderWeight).sum())
-          .isGreaterThanOrEqualTo(3);
+          .isGreaterThanOrEqualTo(3.75);
     }
   }
 
@@ -58,7 +62,7 @@ class SlowNodeDetectorTest {
       var peer = new NodeHealth(1, null, Map.of(Resource.COMPACTION, peerPressure));
 
       for (int sample = 0; sample < 4; sample++) {
-        detector.addSample(Map.of(Resource.COMPACTION, 1.2), List.of(peer, peer));
+        detector.addSample(Map.of(Resource.COMPACTION, 1.2), createConditions(List.of(peer, peer)));
       }
 
       assertThat(detector.getHealth().leaderWeight()).isEqualTo(peerPressure < 1 ? 0.5 : 1);
@@ -70,20 +74,16 @@ class SlowNodeDetectorTest {
     var detector = new SlowNodeDetector();
 
     for (int sample = 0; sample < 20; sample++) {
-      detector.addSample(createDelays(0.004), List.of(FAST_PEER, FAST_PEER));
+      detector.addSample(createDelays(0.004), createConditions(List.of(FAST_PEER, FAST_PEER)));
       assertThat(detector.getHealth().isDegraded()).isFalse();
     }
   }
 
-  private static Map<Resource, Double> createDelays(double cpuSeconds) {
-    return Map.of(
-        Resource.CPU,
-        cpuSeconds,
-        Resource.DISK_READ,
-        0.0,
-        Resource.DISK_SYNC,
-        0.0,
-        Resource.NETWORK,
-        0.0);
+  private static SlowNodeDetector.Conditions createConditions(List<NodeHealth> peers) {
+    return new SlowNodeDetector.Conditions(peers, 0, /* busy= */ false, /* costlyMoves= */ false);
+  }
+
+  private static Map<Resource, Double> createDelays(double queueSeconds) {
+    return Map.of(Resource.TASK_QUEUE, queueSeconds);
   }
 }
