@@ -480,7 +480,7 @@ public final class ControlPlane {
     directory.expirePeers();
     publishState();
     server.expireExecutions();
-    monitor.handleTick(leadership.isReplaying());
+    monitor.handleTick(leadership.isReplaying() || node.isWarmingUp());
     balancer.handleTick();
     leadership.balanceLeaders();
     discovery.handleTick();

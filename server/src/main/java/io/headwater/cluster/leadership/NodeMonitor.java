@@ -67,8 +67,8 @@ public final class NodeMonitor {
     roundTrips.handleProbe(senderNodeId, probe);
   }
 
-  /** A node that is {@code replaying} its log is busy, and leads nothing anyway. */
-  public void handleTick(boolean replaying) {
+  /** A {@code starting} node, which replays its log or warms up, is busy and gets no verdict. */
+  public void handleTick(boolean starting) {
     roundTrips.sendProbe(directory.listReachableNodes());
     long elapsedNanos = context.clock().getNanoTime() - lastSampleNanos;
     if (elapsedNanos < SlowNodeDetector.SAMPLE_PERIOD.toNanos()) {
@@ -88,7 +88,7 @@ public final class NodeMonitor {
             Resource.TASK_QUEUE, delays.queueingNanos() / 1e9,
             Resource.DISK_SYNC, delays.logSyncNanos() / 1e9,
             Resource.NETWORK, computeNetworkNanos(delays) / 1e9),
-        assessConditions(replaying));
+        assessConditions(starting));
     logChange(detector.getHealth());
     measurements = new Measurements(detector.getHealth(), requestRates);
   }
@@ -108,7 +108,7 @@ public final class NodeMonitor {
         0, roundTrips.pollMajorityRoundTripNanos() - LOCAL_WAIT_FACTOR * delays.queueingNanos());
   }
 
-  private SlowNodeDetector.Conditions assessConditions(boolean replaying) {
+  private SlowNodeDetector.Conditions assessConditions(boolean starting) {
     List<Integer> peerIds = listPeers();
     List<Measurements> peers =
         peerIds.stream()
@@ -128,7 +128,7 @@ public final class NodeMonitor {
     return new SlowNodeDetector.Conditions(
         peers.stream()
             .map(Measurements::health)
-            .filter(peer -> !replaying && !peer.delays().isEmpty())
+            .filter(peer -> !starting && !peer.delays().isEmpty())
             .toList(),
         peerIds.size() - peers.size(),
         busy,
