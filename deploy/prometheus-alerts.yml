@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: "{{ $labels.sink }} is not connected to its source."
           runbook: docs/runbooks.md#link-outage
+      - alert: HeadwaterPathDown
+        expr: max by (site, remote_site) (headwater_link_connected - headwater_link_direct_connected) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} reaches {{ $labels.remote_site }} only through another site."
+          runbook: docs/runbooks.md#broken-path
       - alert: HeadwaterSinkPaused
         expr: max by (sink) (headwater_sink_state{state="paused"}) == 1
         for: 1h

@@ -286,12 +286,20 @@ final class StatusFormatter {
     return scrubCount > 0 ? "scrubbing " + scrubCount : "up";
   }
 
+  private static String formatRelay(JsonNode link) {
+    if (!link.hasNonNull("relay")) {
+      return "";
+    }
+    return " via "
+        + link.path("relay").asText()
+        + (link.path("direct_connected").asBoolean() ? "" : " (direct path down)");
+  }
+
   private static String formatLink(JsonNode link) {
     return String.format(
         Locale.ROOT,
         "%s %s, %s, %s",
-        link.path("site").asText()
-            + (link.hasNonNull("relay") ? " via " + link.path("relay").asText() : ""),
+        link.path("site").asText() + formatRelay(link),
         link.path("connected").asBoolean()
             ? String.format(
                 Locale.ROOT, "%.0f ms", 1000 * link.path("round_trip_seconds").asDouble())

@@ -131,11 +131,7 @@ public final class DeploymentOptions {
                   saved.layout().basePort(),
                   saved.layout().zoneCount()));
     }
-    var link =
-        new LinkConditions(
-            requireNonNullElse(linkMbps, base.link().mbps()),
-            requireNonNullElse(rttMillis, base.link().rttMillis()),
-            base.link().cuts());
+    var link = base.link().withSpeed(linkMbps, rttMillis);
     var overrides = new TreeMap<>(base.configOverrides());
     overrides.putAll(configOverrides);
     return new DeploymentSettings(
@@ -149,7 +145,7 @@ public final class DeploymentOptions {
     return new DeploymentSettings(
         DeploymentSettings.FORMAT_VERSION,
         new DeploymentLayout(DEFAULT_SITE_COUNT, DEFAULT_NODE_COUNT, DEFAULT_BASE_PORT),
-        new LinkConditions(DEFAULT_LINK_MBPS, DEFAULT_RTT_MILLIS, Map.of()),
+        new LinkConditions(DEFAULT_LINK_MBPS, DEFAULT_RTT_MILLIS),
         Map.of());
   }
 }

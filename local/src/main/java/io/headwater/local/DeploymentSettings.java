@@ -38,6 +38,8 @@ record DeploymentSettings(
         throw new IOException(
             "%s has format_version=%s; expected %d".formatted(file, version, FORMAT_VERSION));
       }
+      // Files of release 0.3.0 lack this list.
+      var _ = tree.withArray("/link/path_cuts");
       return Json.MAPPER.treeToValue(tree, DeploymentSettings.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is invalid: " + e.getOriginalMessage(), e);

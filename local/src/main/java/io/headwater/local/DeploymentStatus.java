@@ -28,11 +28,13 @@ public record DeploymentStatus(String directory, LinkStatus link, List<SiteStatu
    * One site.
    *
    * @param cut "none", "silent" or "reset"
+   * @param cutTo the cuts of single paths, by receiving site
    * @param linkBytesSentTo {@code linkBytesSent} by receiving site
    */
   public record SiteStatus(
       String name,
       String cut,
+      Map<String, String> cutTo,
       long linkBytesSent,
       long linkBytesReceived,
       Map<String, Long> linkBytesSentTo,

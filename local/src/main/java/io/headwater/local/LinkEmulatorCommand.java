@@ -1,7 +1,5 @@
 package io.headwater.local;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.headwater.client.ClusterClient;
 import io.headwater.local.LocalCommand.LinkOptions;
 import io.headwater.local.emulator.LinkConditions;
@@ -18,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +60,7 @@ public final class LinkEmulatorCommand {
     LinkConditions conditions;
     try {
       routes = createRoutes(resolveAddress(listen), sites);
-      conditions = applyOptions(options, new LinkConditions(1000, List.of(80.0, 150.0), Map.of()));
+      conditions = applyOptions(options, new LinkConditions(1000, List.of(80.0, 150.0)));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
@@ -142,10 +139,7 @@ public final class LinkEmulatorCommand {
   }
 
   private static LinkConditions applyOptions(LinkOptions options, LinkConditions link) {
-    return new LinkConditions(
-        requireNonNullElse(options.linkMbps, link.mbps()),
-        requireNonNullElse(options.rttMillis, link.rttMillis()),
-        link.cuts());
+    return link.withSpeed(options.linkMbps, options.rttMillis);
   }
 
   private void updateLink(UnaryOperator<LinkConditions> update) throws IOException {

@@ -1,7 +1,5 @@
 package io.headwater.local;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.headwater.local.emulator.LinkConditions;
 import io.headwater.local.emulator.LinkConditions.Cut;
 import java.io.IOException;
@@ -9,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,20 +147,47 @@ public final class LocalDeployment {
     updateLink(link -> link.withCut(siteIndex, Cut.NONE));
   }
 
+  /**
+   * Cuts only the path between two sites; with {@code oneWay}, only what {@code fromSite} sends.
+   */
+  public void cutPath(String fromSite, String toSite, boolean oneWay, boolean reset)
+      throws IOException {
+    if (oneWay && reset) {
+      throw new IllegalArgumentException(
+          "--one-way excludes --reset, because a reset closes both directions");
+    }
+    Cut cut = reset ? Cut.RESET : Cut.SILENT;
+    setPathCuts(fromSite, toSite, cut, oneWay ? Cut.NONE : cut);
+  }
+
+  /** Ends the cut of the path between two sites, if any. */
+  public void healPath(String firstSite, String secondSite) throws IOException {
+    setPathCuts(firstSite, secondSite, Cut.NONE, Cut.NONE);
+  }
+
+  private void setPathCuts(String fromSite, String toSite, Cut forwardCut, Cut reverseCut)
+      throws IOException {
+    int fromIndex = loadLayout().findSiteIndex(fromSite);
+    int toIndex = loadLayout().findSiteIndex(toSite);
+    if (fromIndex == toIndex) {
+      throw new IllegalArgumentException(
+          "the path starts and ends at " + toSite + "; expected two sites");
+    }
+    updateLink(
+        link ->
+            link.withPathCut(fromIndex, toIndex, forwardCut)
+                .withPathCut(toIndex, fromIndex, reverseCut));
+  }
+
   /** Ends all cuts. */
   public void healAllLinks() throws IOException {
-    updateLink(link -> new LinkConditions(link.mbps(), link.rttMillis(), Map.of()));
+    updateLink(link -> new LinkConditions(link.mbps(), link.rttMillis()));
   }
 
   /** Changes the cap and the round-trip times; null keeps the current value. */
   public void setLink(@Nullable Double linkMbps, @Nullable List<Double> rttMillis)
       throws IOException {
-    updateLink(
-        link ->
-            new LinkConditions(
-                requireNonNullElse(linkMbps, link.mbps()),
-                requireNonNullElse(rttMillis, link.rttMillis()),
-                link.cuts()));
+    updateLink(link -> link.withSpeed(linkMbps, rttMillis));
   }
 
   /** Sends SIGTERM to the nodes and waits until they have exited. */

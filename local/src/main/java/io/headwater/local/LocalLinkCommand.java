@@ -18,34 +18,58 @@ final class LocalLinkCommand {
 
   @ParentCommand private LocalCommand parent;
 
-  @Command(name = "cut", description = "Cut one site off from the others.")
+  @Command(name = "cut", description = "Cut one site off from the others, or from one.")
   void cutLink(
       @Option(names = "--site", paramLabel = "NAME", description = "Default: the source.")
           @Nullable String site,
+      @Option(names = "--to", paramLabel = "NAME", description = "Cut only the path to this site.")
+          @Nullable String toSite,
+      @Option(names = "--one-way", description = "With --to: stall only what --site sends.")
+          boolean oneWay,
       @Option(names = "--reset", description = "Reset connections instead of stalling them.")
           boolean reset)
       throws IOException {
     parent.runAction(
         deployment -> {
           String selectedSite = site != null ? site : findSourceSite(deployment);
-          deployment.cutLink(selectedSite, reset);
-          parent.printProgress("Cut " + selectedSite + " off from the other sites");
+          if (toSite != null) {
+            deployment.cutPath(selectedSite, toSite, oneWay, reset);
+            parent.printProgress(
+                (oneWay ? "Cut the direction from %s to %s" : "Cut the path between %s and %s")
+                    .formatted(selectedSite, toSite));
+          } else if (oneWay) {
+            throw new IllegalArgumentException("--one-way needs --to");
+          } else {
+            deployment.cutLink(selectedSite, reset);
+            parent.printProgress("Cut " + selectedSite + " off from the other sites");
+          }
         });
   }
 
   @Command(name = "heal", description = "End a cut.")
   void healLink(
-      @Option(names = "--site", paramLabel = "NAME", description = "Default: all sites.")
-          @Nullable String site)
+      @Option(names = "--site", paramLabel = "NAME", description = "Default: all cuts.")
+          @Nullable String site,
+      @Option(
+              names = "--to",
+              paramLabel = "NAME",
+              description = "With --site: end the cut of the path to this site.")
+          @Nullable String toSite)
       throws IOException {
     parent.runAction(
         deployment -> {
-          if (site == null) {
+          if (site == null && toSite != null) {
+            throw new IllegalArgumentException("--to needs --site");
+          } else if (site == null) {
             deployment.healAllLinks();
-          } else {
+            parent.printProgress("Ended all cuts");
+          } else if (toSite == null) {
             deployment.healLink(site);
+            parent.printProgress("Ended the cut of " + site);
+          } else {
+            deployment.healPath(site, toSite);
+            parent.printProgress("Ended the cut between " + site + " and " + toSite);
           }
-          parent.printProgress(site == null ? "Ended all cuts" : "Ended the cut of " + site);
         });
   }
 

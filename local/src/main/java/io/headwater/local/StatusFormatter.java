@@ -23,7 +23,7 @@ final class StatusFormatter {
                   site.name(),
                   Units.formatSize(site.linkBytesSent()),
                   Units.formatSize(site.linkBytesReceived()),
-                  site.cut().equals("none") ? "" : ", CUT (" + site.cut() + ")"));
+                  formatCuts(site)));
       site.nodes().forEach(node -> text.append(formatNode(node)));
     }
     return text.toString();
@@ -37,6 +37,12 @@ final class StatusFormatter {
             link.rttMs().stream()
                 .map(StatusFormatter::formatNumber)
                 .collect(Collectors.joining(",")));
+  }
+
+  private static String formatCuts(SiteStatus site) {
+    var text = new StringBuilder(site.cut().equals("none") ? "" : ", CUT (" + site.cut() + ")");
+    site.cutTo().forEach((toSite, cut) -> text.append(", CUT to %s (%s)".formatted(toSite, cut)));
+    return text.toString();
   }
 
   private static String formatNode(NodeStatus node) {

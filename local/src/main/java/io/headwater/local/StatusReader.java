@@ -46,6 +46,13 @@ final class StatusReader {
         bytesSentTo.put(siteNames.get(otherSite), deliveredBytes[site][otherSite]);
       }
     }
+    Map<String, String> cutTo = new TreeMap<>();
+    settings.link().pathCuts().stream()
+        .filter(path -> path.fromSite() == site)
+        .forEach(
+            path ->
+                cutTo.put(
+                    siteNames.get(path.toSite()), path.cut().name().toLowerCase(Locale.ROOT)));
     List<NodeStatus> nodes = new ArrayList<>();
     for (LocalNode node : settings.layout().getNodes(directory)) {
       if (node.site().equals(siteNames.get(site))) {
@@ -55,6 +62,7 @@ final class StatusReader {
     return new SiteStatus(
         siteNames.get(site),
         settings.link().getCut(site).name().toLowerCase(Locale.ROOT),
+        cutTo,
         Arrays.stream(deliveredBytes[site]).sum(),
         Arrays.stream(deliveredBytes).mapToLong(row -> row[site]).sum(),
         bytesSentTo,

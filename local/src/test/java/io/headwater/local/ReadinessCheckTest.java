@@ -45,7 +45,7 @@ class ReadinessCheckTest {
     new DeploymentSettings(
             DeploymentSettings.FORMAT_VERSION,
             new DeploymentLayout(1, 1, server.getAddress().getPort() - 1),
-            new LinkConditions(1000, List.of(80.0), Map.of()),
+            new LinkConditions(1000, List.of(80.0)),
             Map.of())
         .save(directory);
     check = new ReadinessCheck(directory, false, nanoTime::get);

@@ -336,7 +336,9 @@ final class MetricsExporter {
       samples.addFlag("link_connected", "The other site answers", linkLabels, link.connected());
       samples.addGauge(
           "link_round_trip_seconds", "Round-trip time", linkLabels, link.roundTripSeconds());
-      samples.addFlag("link_relayed", "Another sink relays", linkLabels, link.relay() != null);
+      samples.addFlag("link_relayed", "Another site relays", linkLabels, link.relay() != null);
+      samples.addFlag(
+          "link_direct_connected", "The direct path works", linkLabels, link.directConnected());
       samples.addCounter("link_sent_bytes", "Bytes sent", linkLabels, link.bytesSent());
       samples.addCounter("link_received_bytes", "Bytes received", linkLabels, link.bytesReceived());
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.config.NodeConfig.ClusterNode;
 import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
+import io.headwater.link.LinkConfig.Routing;
 import io.headwater.record.Slots;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
@@ -248,10 +249,11 @@ final class ConfigParser {
             "fullsync_interval",
             "catch_up",
             "link_max_mbps",
+            "routing",
+            "max_direct_sinks",
             "failover",
             "failover_timeout",
             "failover_max_lag",
-            "relay",
             "sites");
     List<String> siteNames = new ArrayList<>(List.of(localSite));
     List<RemoteSite> sites = new ArrayList<>();
@@ -276,7 +278,7 @@ final class ConfigParser {
         table.getDuration("fullsync_interval", DEFAULT_FULLSYNC_INTERVAL, MIN_INTERVAL),
         parseCatchUp(table),
         table.getNonNegativeNumber("link_max_mbps", 0),
-        table.getBoolean("relay", false),
+        parseRouting(table),
         parseFailover(table),
         List.copyOf(sites));
   }
@@ -299,6 +301,15 @@ final class ConfigParser {
             "failover_timeout", FailoverConfig.DEFAULT.timeout(), FailoverConfig.MIN_TIMEOUT),
         table.getDuration(
             "failover_max_lag", FailoverConfig.DEFAULT.maxLag(), Duration.ofSeconds(1)));
+  }
+
+  private static Routing parseRouting(ConfigTable table) {
+    boolean enabled = table.getBoolean("routing", Routing.DEFAULT.enabled());
+    if (!enabled && table.hasKey("max_direct_sinks")) {
+      throw table.createError("max_direct_sinks", "no value, because replication.routing is false");
+    }
+    return new Routing(
+        enabled, table.getInteger("max_direct_sinks", Routing.DEFAULT.maxDirectSinks(), 1, 1000));
   }
 
   private static CatchUp parseCatchUp(ConfigTable table) {

@@ -1,5 +1,6 @@
 package io.headwater.config;
 
+import io.headwater.link.LinkConfig;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.security.SecurityFiles;
@@ -118,7 +119,6 @@ public record NodeConfig(
    * The {@code [replication]} table. Byte bounds are for the whole node.
    *
    * @param linkMaxMbps the cap on what the whole site sends to other sites, or 0 for none
-   * @param relay whether a source sends to its other sinks through the first of {@code sites}
    */
   public record Replication(
       String initialSource,
@@ -127,7 +127,7 @@ public record NodeConfig(
       Duration fullsyncInterval,
       CatchUp catchUp,
       double linkMaxMbps,
-      boolean relay,
+      LinkConfig.Routing routing,
       FailoverConfig failover,
       List<RemoteSite> sites) {
     /**

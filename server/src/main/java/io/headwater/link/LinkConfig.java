@@ -9,17 +9,13 @@ import java.util.List;
  * @param partitionCount must be equal at all sites
  * @param maxBytesPerSecond the cap on what the whole site sends to all sites together, or 0 for
  *     none
- * @param relay whether a source sends to its other sinks through the first of {@code remoteSites}.
- *     That nearly halves its link bytes for two sinks. It is off by default because it needs a link
- *     between the sinks and adds a hop to the others' lag; turn it on when the source's link is the
- *     bottleneck. See journal/relay.md.
  */
 public record LinkConfig(
     String siteName,
     int partitionCount,
     List<RemoteSite> remoteSites,
     long maxBytesPerSecond,
-    boolean relay) {
+    Routing routing) {
   /** The period of heartbeats. Timeouts count ticks, so that a local pause does not expire them. */
   public static final Duration TICK_PERIOD = Duration.ofMillis(250);
 
@@ -33,16 +29,27 @@ public record LinkConfig(
     }
   }
 
+  /**
+   * How packets are routed through other sites.
+   *
+   * @param enabled whether this site sends, relays and accepts such packets
+   * @param maxDirectSinks the sinks to which a source sends its packets; they relay those of the
+   *     others
+   */
+  public record Routing(boolean enabled, int maxDirectSinks) {
+    /**
+     * Two sinks are both direct. A limit of 1 nearly halves the source's link bytes for them, but
+     * needs the capacity between the sinks and adds a hop to the second one's lag. Use it if the
+     * source's link is the bottleneck; see journal/routing.md.
+     */
+    public static final Routing DEFAULT = new Routing(true, 2);
+  }
+
   public LinkConfig {
     if (maxBytesPerSecond < 0) {
       throw new IllegalArgumentException(
           "maxBytesPerSecond=" + maxBytesPerSecond + " must not be negative");
     }
     remoteSites = List.copyOf(remoteSites);
-  }
-
-  /** Returns whether {@code site} relays this site's packets while this site is the source. */
-  public boolean isRelaySite(String site) {
-    return relay && remoteSites.size() > 1 && remoteSites.getFirst().name().equals(site);
   }
 }

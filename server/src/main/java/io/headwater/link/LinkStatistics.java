@@ -6,10 +6,11 @@ import org.jspecify.annotations.Nullable;
  * This node's traffic with one other site. Counters start at zero with the process. Received
  * traffic is what this node handled as a gateway.
  *
- * @param failure null while connected, and until an attempt to connect has failed
+ * @param failure why the direct path is down; null until an attempt to connect has failed
  * @param gatewayAddress the node that this node sends to; empty while disconnected
  * @param relaySite the site that relays this node's packets, or null if they go direct; the
- *     gateway, queue, delays and rate are then those of the connection to that site
+ *     gateway, queue, queueing delay and rate are then those of the connection to that site
+ * @param directConnected whether the direct path works, in use or not
  * @param bytesSent bytes above TCP, acknowledgements and heartbeats included
  * @param uncompressedBytesSent the sum of {@link io.headwater.link.Packet#estimateBytes}
  * @param queuedBytes uncompressed bytes that wait to be encoded
@@ -23,6 +24,7 @@ public record LinkStatistics(
     @Nullable LinkFailure failure,
     String gatewayAddress,
     @Nullable String relaySite,
+    boolean directConnected,
     long bytesSent,
     long bytesReceived,
     long uncompressedBytesSent,

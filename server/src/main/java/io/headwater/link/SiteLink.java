@@ -1,7 +1,5 @@
 package io.headwater.link;
 
-import java.time.Duration;
-
 /**
  * This node's channel to the partition leaders of one other site. Packets may be lost, or reordered
  * when a route changes; sessions detect both by offset. No packet is delivered twice, which
@@ -24,15 +22,15 @@ public interface SiteLink {
     void onPacket(String remoteSite, Packet packet);
   }
 
-  /** Returns whether the other site has answered within the link timeout. */
+  /** Returns whether the other site has answered within the link timeout, on any path. */
   boolean isConnected();
 
-  /** Returns how long this node has run since the link was last connected. */
-  Duration getDowntime();
+  /** Like {@link #isConnected}, but false while the path is late and may be about to change. */
+  boolean isResponsive();
 
   /**
-   * Returns a number that changes whenever the connection is lost and its queued packets are
-   * dropped.
+   * Returns a number that changes whenever the connection is lost or the path changes, so that
+   * packets may have been dropped.
    */
   long getConnectionNumber();
 
@@ -53,21 +51,6 @@ public interface SiteLink {
    * States that a client waits for the queued packets, so they should not wait for a full frame.
    */
   void flushPackets();
-
-  /**
-   * States that a session expects replies, and whether it has had one since its last report. Repeat
-   * it with every poll. A relay is abandoned if no session gets replies through it.
-   */
-  void reportSessionProgress(boolean answered);
-
-  /** Returns whether packets are relayed and no session gets replies, so that probes are due. */
-  boolean isRelaySilent();
-
-  /** Queues {@code packet} on the direct connection, even if other packets are relayed. */
-  void sendDirectProbe(Packet packet);
-
-  /** States that the other site has answered a packet of {@link #sendDirectProbe}. */
-  void reportDirectReply();
 
   /** Returns the link bytes per second that this node may currently send, if that is limited. */
   default double getBytesPerSecond() {

@@ -335,7 +335,7 @@ public final class NodeCore implements KeyValueService {
                         site.name(), site.linkAddresses().stream().map(Address::toString).toList()))
             .toList(),
         (long) Math.ceil(siteBytesPerSecond),
-        config.replication().relay());
+        config.replication().routing());
   }
 
   /** All replicas of a partition keep the same queue, so the fullest node sets its bounds. */
@@ -364,6 +364,7 @@ public final class NodeCore implements KeyValueService {
         statistics.deliveryBytesPerSecond(),
         statistics.linkLimited(),
         statistics.relaySite(),
+        statistics.directConnected(),
         statistics.outbound(),
         statistics.inbound());
   }

@@ -254,10 +254,11 @@ final class InboundPipeline {
   private boolean isBatchAllowed() {
     // A packet without changes gets no entry of its own, unless it would hold up later changes.
     int maxUnappliedCount = changePacketCount > 0 ? MAX_UNAPPLIED_ENTRIES : 1;
-    // After a cut, the link back may connect a little later. It would drop the Hello until then.
+    // After a cut, the link back may connect or change its path a little later. It would drop the
+    // Hello until then.
     return !inbox.isEmpty()
         && !isWaitingForEntries(inbox.element())
-        && (evaluatedOffset > 0 || channel.getLink().isConnected())
+        && (evaluatedOffset > 0 || channel.getLink().isResponsive())
         && batches.getUnappliedCount() < maxUnappliedCount;
   }
 

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The source's end of one session: the handshake, then the stream and fullsync. */
 final class OutboundSession {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
-  private static final Duration MIN_STABLE_AGE = Duration.ofSeconds(1);
   private static final Duration FIRST_HANDSHAKE_HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
   /** The phases of a session, in their order. */
@@ -127,12 +126,6 @@ final class OutboundSession {
   boolean isStalled() {
     return !(phase instanceof Opening)
         && context.hasElapsed(HEARTBEAT_INTERVAL.multipliedBy(2), lastReceiveNanos);
-  }
-
-  /** Returns whether {@code reply} shows a working path. On a lossy one, sessions end early. */
-  boolean provesDelivery(SinkMessage reply) {
-    return reply instanceof SinkMessage.Refuse
-        || (!(reply instanceof SinkMessage.Reset) && context.hasElapsed(MIN_STABLE_AGE, openNanos));
   }
 
   boolean hasGap() {

@@ -142,14 +142,8 @@ final class PacketDispatcher {
                   : new SinkMessage.ProbeReply(
                       state.coverage.getCompletePosition(position), position, state.sink.runId));
         };
-    if (role.get() instanceof SinkRole sink && sink.isReceivingSession()) {
-      // The session's replies wait for the disk. An earlier reply would blame the relay for a
-      // stall.
-      context.getEntryBuilder().commitEntry(sendPosition);
-    } else {
-      // A deposed leader would report less than its successor has confirmed.
-      context.getScheduler().confirmLeadership(sendPosition);
-    }
+    // A deposed leader would report less than its successor has confirmed.
+    context.getScheduler().confirmLeadership(sendPosition);
   }
 
   private void receiveOpen(ReceivedOpen received) {

@@ -183,10 +183,6 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
     return completeThrough;
   }
 
-  boolean isReceivingSession() {
-    return session != null && session.isReceiving();
-  }
-
   /** Returns whether no stream has delivered a packet to this role within the silence timeout. */
   boolean isSourceSilent() {
     return context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, lastPacketNanos);

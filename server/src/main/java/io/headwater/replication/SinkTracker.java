@@ -80,7 +80,6 @@ final class SinkTracker {
   private final String name;
   private final SinkRecord record;
   private final SiteLink link;
-  private final RelayProbe relayProbe;
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
@@ -100,7 +99,6 @@ final class SinkTracker {
     this.record = known != null ? known : createRecord(context, name);
     this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
     this.link = context.site().links().apply(name);
-    this.relayProbe = new RelayProbe(context, link);
     this.requests = new FullsyncRequests(context, record, link);
     this.lag = new SinkLag(context, record);
     this.backlog = new SinkBacklog(context, name, record, this::getStream);
@@ -174,11 +172,7 @@ final class SinkTracker {
       contact = new InSession(new OutboundSession(context, this, site.resetId()));
     }
     switch (contact) {
-      case InSession(OutboundSession current) -> {
-        link.reportSessionProgress(/* answered= */ false);
-        relayProbe.runTick();
-        current.runTick();
-      }
+      case InSession(OutboundSession current) -> current.runTick();
       case Probing(long _, long nextProbeNanos)
           when context.getNanoTime() - nextProbeNanos < 0 -> {}
       case Idle _, Probing _ -> {
@@ -230,14 +224,7 @@ final class SinkTracker {
 
   void receiveMessage(Packet packet, SinkMessage message) {
     if (message instanceof SinkMessage.ProbeReply reply) {
-      if (relayProbe.acceptReply(packet)) {
-        // The sink answers, so the backoff must not prolong the relay's silence.
-        openTimeout = FIRST_OPEN_TIMEOUT;
-        // Any other position may be older than the session's last acknowledgement.
-        if (reply.completePosition().equals(Version.ZERO)) {
-          lag.checkForLostData(Version.ZERO);
-        }
-      } else if (contact instanceof Probing && isCurrentContact(packet.sessionId())) {
+      if (contact instanceof Probing && isCurrentContact(packet.sessionId())) {
         receiveProbeReply(reply);
       }
       return;
@@ -256,7 +243,6 @@ final class SinkTracker {
       return;
     }
     openTimeout = FIRST_OPEN_TIMEOUT;
-    link.reportSessionProgress(current.provesDelivery(message));
 
     try {
       current.receiveMessage(packet, message);

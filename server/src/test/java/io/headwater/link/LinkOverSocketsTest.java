@@ -42,7 +42,7 @@ class LinkOverSocketsTest {
     var remote = new LinkConfig.RemoteSite(remoteSite, linkAddresses.get(remoteSite));
     var hub =
         new LinkHub(
-            new LinkConfig(site, 1, List.of(remote), 0, /* relay= */ false),
+            new LinkConfig(site, 1, List.of(remote), 0, LinkConfig.Routing.DEFAULT),
             network,
             mesh,
             new SystemClock(),

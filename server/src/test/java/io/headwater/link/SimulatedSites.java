@@ -34,7 +34,7 @@ public final class SimulatedSites {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   public DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
-  boolean relay;
+  LinkConfig.Routing routing = LinkConfig.Routing.DEFAULT;
   public UnaryOperator<Network> linkNetworkDecorator = UnaryOperator.identity();
 
   /** Maps a node's choice of leader to another, to simulate stale routing information. */
@@ -108,7 +108,7 @@ public final class SimulatedSites {
     }
     var hub =
         new LinkHub(
-            new LinkConfig(site, PARTITION_COUNT, remoteSites, maxBytesPerSecond, relay),
+            new LinkConfig(site, PARTITION_COUNT, remoteSites, maxBytesPerSecond, routing),
             linkNetworkDecorator.apply(processNetwork),
             mesh,
             process.getClock(),

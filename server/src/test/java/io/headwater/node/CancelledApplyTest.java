@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CancelledApplyTest {
-  private final TakeoverScript sites = new TakeoverScript("");
+  private final TakeoverScript sites = new TakeoverScript("routing = false");
   private final ReplicationControl partition = sites.deployment.getCore("a-1").findPartition(0);
 
   @ParameterizedTest

@@ -90,6 +90,8 @@ public final class FaultInjector {
       case SILENT_CUT -> new LinkFaults(context, source).cutLink(false);
       case RESET_CUT -> new LinkFaults(context, source).cutLink(true);
       case FLAPPING -> new LinkFaults(context, source).flapLink();
+      case PATH_CUT -> source = new PathFaults(context, source).cutPath(false);
+      case ONE_WAY_PATH_CUT -> source = new PathFaults(context, source).cutPath(true);
       case CATCH_UP_KILL -> new LinkFaults(context, source).killDuringCatchUp();
       case BACKLOG -> new LinkFaults(context, source).writeBacklog();
       case PROMOTE -> source = new SourceFaults(context, source).promoteInSteadyState();

@@ -26,6 +26,8 @@ public enum FaultKind {
   SILENT_CUT,
   RESET_CUT,
   FLAPPING,
+  PATH_CUT,
+  ONE_WAY_PATH_CUT,
   CATCH_UP_KILL,
   BACKLOG,
   PROMOTE,

@@ -1,9 +1,13 @@
 package io.headwater.local.emulator;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the link. Sites are identified by index.
@@ -12,8 +16,10 @@ import java.util.TreeMap;
  * @param rttMillis the round-trip times from site 0 to sites 1, 2, ...; the last value applies to
  *     any further sites
  * @param cuts the sites that are cut off from all others
+ * @param pathCuts the cuts between single pairs of sites
  */
-public record LinkConditions(double mbps, List<Double> rttMillis, Map<Integer, Cut> cuts) {
+public record LinkConditions(
+    double mbps, List<Double> rttMillis, Map<Integer, Cut> cuts, List<PathCut> pathCuts) {
   /** What a cut does to connections, in order of severity. */
   public enum Cut {
     NONE,
@@ -22,6 +28,9 @@ public record LinkConditions(double mbps, List<Double> rttMillis, Map<Integer, C
     /** Existing and new connections are reset. */
     RESET
   }
+
+  /** A cut of the direction from {@code fromSite} to {@code toSite}. */
+  public record PathCut(int fromSite, int toSite, Cut cut) {}
 
   private static final double MIN_MBPS = 0.01;
   private static final double MAX_MBPS = 100_000;
@@ -38,6 +47,36 @@ public record LinkConditions(double mbps, List<Double> rttMillis, Map<Integer, C
     }
     rttMillis = List.copyOf(rttMillis);
     cuts = Collections.unmodifiableMap(new TreeMap<>(cuts));
+    pathCuts = List.copyOf(pathCuts);
+  }
+
+  /** Creates conditions without a cut. */
+  public LinkConditions(double mbps, List<Double> rttMillis) {
+    this(mbps, rttMillis, Map.of(), List.of());
+  }
+
+  /**
+   * Returns these conditions with another cap and round-trip times; null keeps the current value.
+   */
+  public LinkConditions withSpeed(@Nullable Double newMbps, @Nullable List<Double> newRttMillis) {
+    return new LinkConditions(
+        requireNonNullElse(newMbps, mbps),
+        requireNonNullElse(newRttMillis, rttMillis),
+        cuts,
+        pathCuts);
+  }
+
+  /**
+   * Returns these conditions with {@code cut} applied to the direction from {@code fromSite} to
+   * {@code toSite}.
+   */
+  public LinkConditions withPathCut(int fromSite, int toSite, Cut cut) {
+    List<PathCut> newPathCuts = new ArrayList<>(pathCuts);
+    newPathCuts.removeIf(path -> path.fromSite == fromSite && path.toSite == toSite);
+    if (cut != Cut.NONE) {
+      newPathCuts.add(new PathCut(fromSite, toSite, cut));
+    }
+    return new LinkConditions(mbps, rttMillis, cuts, newPathCuts);
   }
 
   /** Returns these conditions with {@code cut} applied to {@code site}. */
@@ -45,7 +84,7 @@ public record LinkConditions(double mbps, List<Double> rttMillis, Map<Integer, C
     var newCuts = new TreeMap<>(cuts);
     newCuts.put(site, cut);
     newCuts.remove(site, Cut.NONE);
-    return new LinkConditions(mbps, rttMillis, newCuts);
+    return new LinkConditions(mbps, rttMillis, newCuts, pathCuts);
   }
 
   /** Returns the cut that is applied to {@code site} itself. */
@@ -53,11 +92,24 @@ public record LinkConditions(double mbps, List<Double> rttMillis, Map<Integer, C
     return cuts.getOrDefault(site, Cut.NONE);
   }
 
-  /** Returns the more severe of the two sites' cuts. */
+  /** Returns the most severe cut of either direction between two sites. */
   public Cut getCut(int firstSite, int secondSite) {
-    Cut first = getCut(firstSite);
-    Cut second = getCut(secondSite);
-    return first.compareTo(second) >= 0 ? first : second;
+    return Collections.max(
+        List.of(getOneWayCut(firstSite, secondSite), getOneWayCut(secondSite, firstSite)));
+  }
+
+  /** Returns the most severe cut of the direction from {@code fromSite} to {@code toSite}. */
+  Cut getOneWayCut(int fromSite, int toSite) {
+    return Collections.max(List.of(getCut(fromSite), getCut(toSite), getPathCut(fromSite, toSite)));
+  }
+
+  /** Returns the cut that is applied to that direction itself. */
+  public Cut getPathCut(int fromSite, int toSite) {
+    return pathCuts.stream()
+        .filter(path -> path.fromSite == fromSite && path.toSite == toSite)
+        .map(PathCut::cut)
+        .findFirst()
+        .orElse(Cut.NONE);
   }
 
   /** Returns the round-trip time of a pair; between two sinks it is the larger of their values. */

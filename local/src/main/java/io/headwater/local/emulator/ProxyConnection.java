@@ -52,8 +52,8 @@ final class ProxyConnection {
     switch (getCut()) {
       case RESET -> resetBothEnds();
       case SILENT -> {
-        clientFlow.suspend();
-        targetFlow.suspend();
+        applyOneWayCut(clientFlow, target);
+        applyOneWayCut(targetFlow, target == null ? null : client);
       }
       case NONE -> {
         if (target != null) {
@@ -65,6 +65,16 @@ final class ProxyConnection {
           shaper.scheduleAt(System.nanoTime() + rttNanos, this::connectToTarget);
         }
       }
+    }
+  }
+
+  /** A cut of one direction leaves the other flow of an established connection running. */
+  private void applyOneWayCut(Flow flow, @Nullable Channel output) {
+    if (output == null
+        || shaper.getConditions().getOneWayCut(flow.getFromSite(), flow.getToSite()) != Cut.NONE) {
+      flow.suspend();
+    } else {
+      flow.resume(output);
     }
   }
 

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /** Prints the emulator's accuracy as the table of journal/link-emulator.md. */
 final class EmulatorBenchmark {
@@ -22,8 +21,7 @@ final class EmulatorBenchmark {
             + " | Backlog per sender, KiB | CPU, cores |");
     for (String mbps : arguments) {
       try (var sites =
-          new EmulatedSites(
-              new LinkConditions(Double.parseDouble(mbps), List.of(80.0, 150.0), Map.of()))) {
+          new EmulatedSites(new LinkConditions(Double.parseDouble(mbps), List.of(80.0, 150.0)))) {
         printMeasurement(mbps, sites);
       }
     }

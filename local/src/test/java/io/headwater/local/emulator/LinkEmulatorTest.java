@@ -13,7 +13,6 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,6 +135,24 @@ class LinkEmulatorTest {
   }
 
   @Test
+  void stallsOnlyOneDirectionOfOnePair() throws IOException {
+    LinkConditions healthy = createConditions(1000, 0, 0);
+    sites.setConditions(healthy);
+    Connection connection = sites.openConnection(0, 1);
+    assertThat(connection.measureRoundTrip()).isPositive();
+
+    sites.setConditions(healthy.withPathCut(0, 1, Cut.SILENT));
+    connection.client().getOutputStream().write(1);
+    connection.target().getOutputStream().write(2);
+
+    assertThat(connection.client().getInputStream().read()).isEqualTo(2);
+    assertThat(sites.openConnection(0, 2).measureRoundTrip()).isPositive();
+    assertThat(connection.target().getInputStream().available()).isZero();
+    sites.setConditions(healthy);
+    assertThat(connection.target().getInputStream().read()).isEqualTo(1);
+  }
+
+  @Test
   void defersConnectionSetupUntilTheHealAndDropsAbandonedAttempts() throws IOException {
     sites.setConditions(createConditions(1000, 0, 0).withCut(0, Cut.SILENT));
     try (Socket abandoned = sites.connect(0, 1)) {
@@ -216,6 +233,6 @@ class LinkEmulatorTest {
   }
 
   private static LinkConditions createConditions(double mbps, double rttToB, double rttToC) {
-    return new LinkConditions(mbps, List.of(rttToB, rttToC), Map.of());
+    return new LinkConditions(mbps, List.of(rttToB, rttToC));
   }
 }

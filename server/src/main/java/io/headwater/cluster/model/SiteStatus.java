@@ -253,9 +253,10 @@ public record SiteStatus(
   /**
    * One node's connection to another site. The counters start with the node's process.
    *
-   * @param failure why the node cannot connect, if it knows
+   * @param failure why the node cannot connect directly, if it knows
    * @param saturated whether the link's capacity or the configured cap holds data back
    * @param relay the site that relays this node's packets, or null if they go direct
+   * @param directConnected whether the direct path works, in use or not
    */
   public record Link(
       String site,
@@ -268,6 +269,7 @@ public record SiteStatus(
       long deliveryBytesPerSecond,
       boolean saturated,
       @Nullable String relay,
+      boolean directConnected,
       TrafficTotals outbound,
       TrafficTotals inbound) {}
 

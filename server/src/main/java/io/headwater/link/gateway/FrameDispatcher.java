@@ -1,14 +1,18 @@
 package io.headwater.link.gateway;
 
-import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
+import io.headwater.link.gateway.LinkProtocol.RouteProbe;
 import io.headwater.link.pacing.RelayCredit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Hands a gateway's decoded packets to the {@link PacketRouter}, or relays them over this node's
@@ -26,50 +30,92 @@ final class FrameDispatcher {
   }
 
   /**
-   * Returns the credit for each remote site but {@code senderSite}, whose connection has delivered
-   * {@code receivedBytes} by destination.
+   * Returns the credit of a connection that has delivered {@code receivedBytes} for third sites.
    */
-  Map<String, RelayCredit> createRelayCredits(String senderSite, Map<String, Long> receivedBytes) {
+  Map<String, RelayCredit> createRelayCredits(Map<String, Long> receivedBytes) {
     Map<String, RelayCredit> credits = new LinkedHashMap<>();
     links.forEach(
-        (site, link) ->
-            credits.put(site, link.createRelayCredit(receivedBytes.getOrDefault(site, 0L))));
-    credits.remove(senderSite);
+        (site, link) -> {
+          Long byteCount = receivedBytes.get(site);
+          if (byteCount != null) {
+            credits.put(site, link.createRelayCredit(byteCount));
+          }
+        });
     return credits;
   }
 
-  /** Throws {@link MalformedDataException} if a route names a site that is not configured. */
+  /**
+   * Answers or relays a probe that came from {@code senderSite}. {@code receiver} gets whether the
+   * route works, or nothing if its second hop is down. Runs on the I/O scheduler.
+   */
+  void dispatchProbe(String senderSite, RouteProbe probe, Consumer<Boolean> receiver) {
+    Route route = probe.route();
+    boolean firstHop = route.originSite().equals(senderSite);
+    boolean lastHop = isLocal(route);
+    boolean relayed = firstHop != lastHop && node.config().routing().enabled();
+    if (!isListed(route) || !(relayed || (firstHop && lastHop))) {
+      receiver.accept(false);
+    } else if (lastHop) {
+      receiver.accept(true);
+    } else {
+      OutboundConnection connection = getLink(route.destinationSite()).findConnection();
+      if (connection != null) {
+        connection.relayProbe(probe, receiver);
+      }
+    }
+  }
+
+  /**
+   * Drops packets whose route has a site that this one does not list; they share a connection with
+   * others.
+   */
   void dispatchFrame(LinkFrameDecoder.Frame frame, int frameBytes) {
+    List<RoutedPacket> packets =
+        frame.packets().stream().filter(packet -> isListed(packet.route())).toList();
     LinkCounters.countFrame(
         frameBytes,
-        frame.packets(),
+        packets,
         packet -> (double) packet.byteCount(),
         packet -> getReceivedCounters(packet.route()));
     long nowNanos = node.clock().getNanoTime();
     Map<String, List<Packet>> localPackets = new LinkedHashMap<>();
-    for (RoutedPacket packet : frame.packets()) {
+    Set<OutboundLink> secondHops = new LinkedHashSet<>();
+    for (RoutedPacket packet : packets) {
       Route route = packet.route();
       getReceivedCounters(route).recordBottleneck(frame.bottleneck(), nowNanos);
-      if (route.destinationSite().equals(node.config().siteName())) {
+      if (isLocal(route)) {
         localPackets
             .computeIfAbsent(route.originSite(), _ -> new ArrayList<>())
             .add(packet.packet());
       } else {
-        findLink(route.destinationSite()).sendPacket(packet);
+        OutboundLink secondHop = getLink(route.destinationSite());
+        secondHop.sendPacket(packet);
+        secondHops.add(secondHop);
       }
     }
+    // These packets have waited for a batch at their origin.
+    secondHops.forEach(OutboundLink::flushPackets);
     localPackets.forEach(router::routePackets);
   }
 
-  private LinkCounters getReceivedCounters(Route route) {
-    return findLink(route.originSite()).getSite().received();
+  private boolean isLocal(Route route) {
+    return route.destinationSite().equals(node.config().siteName());
   }
 
-  private OutboundLink findLink(String site) {
+  private boolean isListed(Route route) {
+    return isListed(route.originSite()) && (isLocal(route) || isListed(route.destinationSite()));
+  }
+
+  private boolean isListed(String site) {
     OutboundLink link = links.get(site);
-    if (link == null) {
-      throw new MalformedDataException("replication.sites does not list site " + site);
-    }
-    return link;
+    return link != null && !link.getSite().isRemoved();
+  }
+
+  private LinkCounters getReceivedCounters(Route route) {
+    return getLink(route.originSite()).getSite().received();
+  }
+
+  private OutboundLink getLink(String site) {
+    return Objects.requireNonNull(links.get(site));
   }
 }

@@ -18,6 +18,9 @@ final class FramePump {
     /** Returns the bottleneck that the frame of {@code batch} reports to the gateway. */
     Bottleneck getBottleneck(PacketQueue.Batch batch);
 
+    /** Returns the size of the {@link StatementCache} for the next frame, or 0 for none. */
+    int getStatementCacheBytes();
+
     void onFrameEncoded(PacketQueue.Batch batch, LinkFrameEncoder.Frame frame);
   }
 
@@ -123,7 +126,8 @@ final class FramePump {
     encoding = true;
     PacketQueue.Batch batch = queue.removeBatch(plan.maxBytes());
     Bottleneck bottleneck = owner.getBottleneck(batch);
-    site.encodeScheduler().execute(() -> encodeBatch(batch, plan.effort(), bottleneck));
+    int cacheBytes = owner.getStatementCacheBytes();
+    site.encodeScheduler().execute(() -> encodeBatch(batch, plan.effort(), bottleneck, cacheBytes));
   }
 
   /** Closes the connection and releases its encoder. */
@@ -139,12 +143,14 @@ final class FramePump {
             });
   }
 
-  private void encodeBatch(PacketQueue.Batch batch, Effort effort, Bottleneck bottleneck) {
+  private void encodeBatch(
+      PacketQueue.Batch batch, Effort effort, Bottleneck bottleneck, int cacheBytes) {
     if (encoder == null) {
       encoder = new LinkFrameEncoder(connection.getHandshake());
     }
     long startNanos = node.clock().getNanoTime();
-    LinkFrameEncoder.Frame frame = encoder.encodeFrame(batch.packets(), effort, bottleneck);
+    LinkFrameEncoder.Frame frame =
+        encoder.encodeFrame(batch.packets(), effort, bottleneck, cacheBytes);
     long elapsedNanos = node.clock().getNanoTime() - startNanos;
     node.ioScheduler()
         .execute(

@@ -121,7 +121,6 @@ final class Gateway {
         site = validateHandshake(handshake);
         sendHandshakeReply("");
         inbound = new InboundConnection(node, site, dispatcher, connection, handshake);
-        inbound.reportRelayCredits();
       } catch (MalformedDataException exception) {
         sendHandshakeReply(Refusals.explainRefusal(String.valueOf(exception.getMessage())));
         close();

@@ -1,5 +1,7 @@
 package io.headwater.link.gateway;
 
+import io.headwater.link.LinkConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -118,6 +120,11 @@ final class GatewayDialer {
         attempts.remove(attempt);
       }
     }
+  }
+
+  /** Returns the time between attempts while disconnected. */
+  Duration getPeriod() {
+    return LinkConfig.TICK_PERIOD.multipliedBy(computePeriodTicks());
   }
 
   /** Takes the size of the other site as an estimate of this site's size. */

@@ -4,6 +4,8 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkConfig;
 import io.headwater.link.RoutedPacket;
+import io.headwater.link.gateway.LinkProtocol.ProbeReply;
+import io.headwater.link.gateway.LinkProtocol.RouteProbe;
 import io.headwater.link.gateway.LinkProtocol.Status;
 import io.headwater.link.pacing.RelayCredit;
 import io.headwater.transport.LogText;
@@ -35,10 +37,10 @@ final class InboundConnection {
   private final LinkProtocol.Handshake handshake;
   private final long startNanos;
 
-  /** By destination site; written by the decode scheduler. */
+  /** By third site; written by the decode scheduler. */
   private final Map<String, Long> receivedBytes = new ConcurrentHashMap<>();
 
-  private @Nullable Map<String, RelayCredit> reportedCredits;
+  private Map<String, RelayCredit> reportedCredits = Map.of();
   private List<byte[]> chunks = new ArrayList<>();
   private long assembledBytes;
   private long frameStartNanos;
@@ -76,7 +78,8 @@ final class InboundConnection {
       closeAsMalformed("chunk is empty");
       return;
     }
-    if (chunk.length > LinkProtocol.CHUNK_HEADER_BYTES) {
+    boolean probe = RouteProbe.isProbe(chunk);
+    if (!probe && chunk.length > LinkProtocol.CHUNK_HEADER_BYTES) {
       recordSlowFrame();
       chunks.add(chunk);
       assembledBytes += (long) chunk.length + CHUNK_OVERHEAD_BYTES;
@@ -87,24 +90,12 @@ final class InboundConnection {
           "backlog has %d bytes; the limit is %d".formatted(backlogBytes, MAX_UNDECODED_BYTES));
       return;
     }
-    if (LinkProtocol.isLastChunk(chunk)) {
+    if (probe) {
+      handleProbe(RouteProbe.decode(chunk));
+    } else if (LinkProtocol.isLastChunk(chunk)) {
       submitFrame();
     }
     sendStatus((node.clock().getNanoTime() - startNanos) / 1000);
-  }
-
-  /** Tells the sender what this node can relay, if that has changed. */
-  void reportRelayCredits() {
-    if (node.config().relay()) {
-      Map<String, RelayCredit> credits =
-          handshake.relay()
-              ? dispatcher.createRelayCredits(handshake.senderSite(), receivedBytes)
-              : Map.of();
-      if (!credits.equals(reportedCredits)) {
-        reportedCredits = credits;
-        sendMessage(new LinkProtocol.RelayReport(credits));
-      }
-    }
   }
 
   void reportRouting(int unroutableCount) {
@@ -130,6 +121,30 @@ final class InboundConnection {
                   decoder.close();
                 }
               });
+    }
+  }
+
+  private void handleProbe(RouteProbe probe) {
+    dispatcher.dispatchProbe(
+        handshake.senderSite(),
+        probe,
+        delivered -> {
+          if (!closed) {
+            sendMessage(new ProbeReply(probe.route().destinationSite(), probe.token(), delivered));
+          }
+        });
+  }
+
+  /** A threshold changes with most acknowledgements, so that alone causes no report. */
+  private void reportRelayCredits() {
+    if (receivedBytes.isEmpty()) {
+      return;
+    }
+    Map<String, RelayCredit> credits = dispatcher.createRelayCredits(receivedBytes);
+    if (credits.entrySet().stream()
+        .anyMatch(entry -> !entry.getValue().hasEqualCounts(reportedCredits.get(entry.getKey())))) {
+      reportedCredits = credits;
+      sendMessage(new LinkProtocol.RelayReport(credits));
     }
   }
 
@@ -169,14 +184,16 @@ final class InboundConnection {
       return;
     }
     if (decoder == null) {
-      decoder = new LinkFrameDecoder(handshake, node.config().relay());
+      decoder = new LinkFrameDecoder(handshake, node.config().routing().enabled());
     }
     try {
       byte[] frame = LinkProtocol.joinChunks(frameChunks);
       LinkFrameDecoder.Frame decoded = decoder.decodeFrame(frame);
       dispatcher.dispatchFrame(decoded, frame.length);
       for (RoutedPacket packet : decoded.packets()) {
-        receivedBytes.merge(packet.route().destinationSite(), packet.byteCount(), Long::sum);
+        if (!packet.route().destinationSite().equals(handshake.gatewaySite())) {
+          receivedBytes.merge(packet.route().destinationSite(), packet.byteCount(), Long::sum);
+        }
       }
     } catch (MalformedDataException exception) {
       decoderFailed = true;

@@ -26,7 +26,7 @@ final class LinkFrameDecoder implements AutoCloseable {
   private final List<Route> routes = new ArrayList<>();
   private final LinkProtocol.Handshake handshake;
   private final boolean relayAccepted;
-  private final @Nullable StatementCache cache;
+  private @Nullable StatementCache cache;
   private long nextReferenceNumber;
   private long referencedBytes;
 
@@ -35,13 +35,19 @@ final class LinkFrameDecoder implements AutoCloseable {
     this.relayAccepted = relayAccepted;
     this.handshake = handshake;
     routes.add(new Route(handshake.senderSite(), handshake.gatewaySite()));
-    cache = handshake.relay() ? new StatementCache(/* searchable= */ false) : null;
   }
 
   /** Throws {@link MalformedDataException} for an invalid frame; the connection must then end. */
   Frame decodeFrame(byte[] frame) {
     var reader = new ByteReader(frame);
     Bottleneck bottleneck = reader.readEnum(Bottleneck.values());
+    int cacheBytes = reader.readVarintAsInt();
+    if (cacheBytes > StatementCache.MAX_BYTES) {
+      throw new MalformedDataException(
+          "frame has cacheBytes=%d; the limit is %d"
+              .formatted(cacheBytes, StatementCache.MAX_BYTES));
+    }
+    cache = StatementCache.resizeCache(cache, cacheBytes, /* searchable= */ false);
     reader
         .readList(input -> new Route(input.readString(), input.readString()))
         .forEach(this::addRoute);
@@ -86,7 +92,8 @@ final class LinkFrameDecoder implements AutoCloseable {
   /** A route starts or ends with this connection, so a packet is relayed at most once. */
   private void addRoute(Route route) {
     if (!relayAccepted) {
-      throw new MalformedDataException("frame has relayed packets, but replication.relay is false");
+      throw new MalformedDataException(
+          "frame has relayed packets, but replication.routing is false");
     }
     boolean isFirstHop = route.originSite().equals(handshake.senderSite());
     boolean isLastHop = route.destinationSite().equals(handshake.gatewaySite());

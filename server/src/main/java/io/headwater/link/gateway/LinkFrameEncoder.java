@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 1 byte      the sender's {@link Bottleneck}
+ * varint      the size of the {@link StatementCache} in bytes; 0 discards the cache
  * list        routes used for the first time: originSite:string | destinationSite:string
- * list        only on a relay connection: for each packet, a list of {@link ReferenceRun}s
+ * list        only with a cache: for each packet, a list of {@link ReferenceRun}s
  * rest        a frame of {@link FrameEncoder}
  * </pre>
  *
  * Routes are numbered from 0, which is the connection's own. A packet is encoded with {@code
- * partition + partitionCount * routeNumber}, so the codec predicts each session separately. On a
- * relay connection, statements that refer to no cache entry are cached at the end of their packet.
+ * partition + partitionCount * routeNumber}, so the codec predicts each session separately.
+ * Statements that refer to no cache entry are cached at the end of their packet.
  */
 final class LinkFrameEncoder implements AutoCloseable {
   /**
@@ -44,16 +45,17 @@ final class LinkFrameEncoder implements AutoCloseable {
   private final FrameEncoder encoder = new FrameEncoder();
   private final List<Route> routes = new ArrayList<>();
   private final int partitionCount;
-  private final @Nullable StatementCache cache;
+  private @Nullable StatementCache cache;
   private long nextReferenceNumber;
 
   LinkFrameEncoder(LinkProtocol.Handshake handshake) {
     routes.add(new Route(handshake.senderSite(), handshake.gatewaySite()));
     partitionCount = handshake.partitionCount();
-    cache = handshake.relay() ? new StatementCache(/* searchable= */ true) : null;
   }
 
-  Frame encodeFrame(List<RoutedPacket> packets, Effort effort, Bottleneck bottleneck) {
+  Frame encodeFrame(
+      List<RoutedPacket> packets, Effort effort, Bottleneck bottleneck, int cacheBytes) {
+    cache = StatementCache.resizeCache(cache, cacheBytes, /* searchable= */ true);
     int knownRouteCount = routes.size();
     List<Packet> reducedPackets = new ArrayList<>();
     List<List<ReferenceRun>> runsByPacket = new ArrayList<>();
@@ -72,7 +74,7 @@ final class LinkFrameEncoder implements AutoCloseable {
               packet.control(),
               cache == null ? packet.statements() : replaceCachedStatements(cache, packet, runs)));
     }
-    ByteWriter frame = new ByteWriter().writeEnum(bottleneck);
+    ByteWriter frame = new ByteWriter().writeEnum(bottleneck).writeVarint(cacheBytes);
     frame.writeList(
         routes.subList(knownRouteCount, routes.size()),
         (route, writer) ->

@@ -41,6 +41,7 @@ public final class LinkHub {
   private final NodeContext node;
 
   private final Map<String, RoutedLink> routedLinks = new ConcurrentSkipListMap<>();
+  private final RouteTable routes;
   private final BooleanSupplier isSource;
   private final Map<String, OutboundLink> links = new ConcurrentSkipListMap<>();
   private final Map<String, SiteContext> sites = new ConcurrentSkipListMap<>();
@@ -56,7 +57,7 @@ public final class LinkHub {
    * @param schedulerFactory returns a new scheduler of {@code network} for a thread name; called
    *     once, and twice more for each remote site
    * @param leaders maps a partition to its leader's node id, or to -1; called on any thread
-   * @param isSource whether this site is the source; a sink never sends through a relay
+   * @param isSource whether this site is the source; a sink uses a relay only around a failure
    * @param receiver called on the remote site's decode scheduler
    */
   public LinkHub(
@@ -83,6 +84,7 @@ public final class LinkHub {
             cap,
             new PathHistory(clock.getNanoTime()));
     this.schedulerFactory = schedulerFactory;
+    routes = new RouteTable(node, isSource);
     config.remoteSites().forEach(site -> setLinkAddresses(site.name(), site.linkAddresses()));
     router =
         new PacketRouter(
@@ -124,9 +126,14 @@ public final class LinkHub {
     sites.put(remoteSite, site);
     var link =
         new OutboundLink(
-            node, site, name -> Objects.requireNonNull(sites.get(name)), this::selectPaths);
+            node,
+            site,
+            name -> Objects.requireNonNull(sites.get(name)),
+            reply -> routes.recordProbeReply(remoteSite, reply));
     links.put(remoteSite, link);
-    routedLinks.put(remoteSite, new RoutedLink(node, site, link));
+    var routedLink = new RoutedLink(node, link);
+    routedLinks.put(remoteSite, routedLink);
+    node.ioScheduler().execute(() -> routes.addSite(routedLink));
   }
 
   /**
@@ -163,21 +170,6 @@ public final class LinkHub {
     return link;
   }
 
-  /** Returns the link to the site that should relay this node's packets, or null if none should. */
-  private @Nullable OutboundLink findRelay() {
-    return isSource.getAsBoolean()
-        ? links.values().stream()
-            .filter(link -> node.config().isRelaySite(link.getSiteName()))
-            .findFirst()
-            .orElse(null)
-        : null;
-  }
-
-  private void selectPaths() {
-    OutboundLink relay = findRelay();
-    routedLinks.values().forEach(link -> link.selectPath(relay));
-  }
-
   private void handleTick() {
     node.share().updateShare(router.countLeaders(), node.nodeId());
     CapUsage usage = node.cap().finishTick(node.share().getFraction(), node.clock().getNanoTime());
@@ -199,8 +191,7 @@ public final class LinkHub {
     }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
-    OutboundLink relay = findRelay();
-    routedLinks.values().forEach(link -> link.handleTick(relay));
+    routes.handleTick();
     if (++ticksSinceDrain >= DRAIN_PERIOD_TICKS
         && links.values().stream().anyMatch(OutboundLink::isCongested)) {
       router.broadcastDrainRequest();

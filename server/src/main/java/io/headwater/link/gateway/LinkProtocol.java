@@ -3,6 +3,7 @@ package io.headwater.link.gateway;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.compression.FrameEncoder;
 import io.headwater.link.pacing.RelayCredit;
 import io.headwater.transport.ClusterVersionRange;
@@ -15,19 +16,19 @@ import java.util.Map;
  *
  * <pre>
  * sender:   "HWLK" | version:u8 | {@link ClusterVersionRange} | senderSite:string
- *           | gatewaySite:string | partitionCount:varint | relay:u8
+ *           | gatewaySite:string | partitionCount:varint
  * gateway:  refusal:string, empty if accepted | unroutableCount:varint, absent if 0
  * sender:   chunk = endsFrame:u8 | part of a frame; an empty part is a heartbeat
+ * sender:   chunk = 2:u8 | {@link RouteProbe}
  * gateway:  status = 0:u8 | undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
  * gateway:  relay report = 1:u8 | list of (site:string | {@link RelayCredit})
  * gateway:  routing report = 2:u8 | unroutableCount:varint
+ * gateway:  probe reply = 3:u8 | destinationSite:string | token:u64 | delivered:u8
  * </pre>
  *
  * The gateway answers each chunk with one status that has its arrival time, counted from the
- * gateway's receipt of the handshake. A gateway with {@code replication.relay} also sends a report
- * at the start, which shows that it accepts relayed packets, and whenever its content changes. The
- * report is empty unless the handshake has {@code relay}. {@link LinkFrameEncoder} describes a
- * frame.
+ * gateway's receipt of the handshake. A relay report has the third sites for which the connection
+ * has carried packets. {@link LinkFrameEncoder} describes a frame.
  */
 final class LinkProtocol {
 
@@ -36,23 +37,18 @@ final class LinkProtocol {
 
   static final int CHUNK_HEADER_BYTES = 1;
 
+  private static final int PROBE_CHUNK = 2;
   private static final int MAGIC = 0x48574C4B;
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
-  /** The first message of a connection; {@code relay} enables reports and references. */
-  record Handshake(
-      ClusterVersionRange clusterVersions,
-      String senderSite,
-      String gatewaySite,
-      int partitionCount,
-      boolean relay) {
+  /** The first message of a connection. */
+  record Handshake(ClusterVersionRange clusterVersions, String senderSite, String gatewaySite, int partitionCount) {
     byte[] encode() {
       return clusterVersions
           .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
           .writeString(senderSite)
           .writeString(gatewaySite)
           .writeVarint(partitionCount)
-          .writeBoolean(relay)
           .toByteArray();
     }
 
@@ -62,12 +58,55 @@ final class LinkProtocol {
         throw new MalformedDataException("this is a link_address; expected a link handshake");
       }
       reader.readFormatVersion("link handshake", FORMAT_VERSION);
-      return new Handshake(
-          ClusterVersionRange.readFrom(reader),
-          reader.readString(),
-          reader.readString(),
-          reader.readVarintAsInt(),
-          reader.readBoolean());
+      return new Handshake(ClusterVersionRange.readFrom(reader), reader.readString(), reader.readString(), reader.readVarintAsInt());
+    }
+  }
+
+  /**
+   * Asks whether packets of {@code route} reach its destination. A probe passes the queued frames,
+   * and its reply returns over the same connections.
+   *
+   * @param token returned in the reply
+   * @param bytesPerSecond the rate that may soon move to this path, or 0
+   */
+  record RouteProbe(Route route, long token, long bytesPerSecond) {
+    static boolean isProbe(byte[] chunk) {
+      return chunk[0] == PROBE_CHUNK;
+    }
+
+    static RouteProbe decode(byte[] chunk) {
+      var reader = new ByteReader(chunk);
+      int _ = reader.readByte();
+      return new RouteProbe(
+          new Route(reader.readString(), reader.readString()),
+          reader.readLong(),
+          reader.readVarint());
+    }
+
+    byte[] encode() {
+      return new ByteWriter()
+          .writeByte(PROBE_CHUNK)
+          .writeString(route.originSite())
+          .writeString(route.destinationSite())
+          .writeLong(token)
+          .writeVarint(bytesPerSecond)
+          .toByteArray();
+    }
+  }
+
+  /**
+   * The answer to a {@link RouteProbe}; {@code delivered} is false if a site has refused the route.
+   */
+  record ProbeReply(String destinationSite, long token, boolean delivered)
+      implements GatewayMessage {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .writeByte(3)
+          .writeString(destinationSite)
+          .writeLong(token)
+          .writeBoolean(delivered)
+          .toByteArray();
     }
   }
 
@@ -82,6 +121,7 @@ final class LinkProtocol {
         case 0 -> Status.readFrom(reader);
         case 1 -> RelayReport.readFrom(reader);
         case 2 -> new RoutingReport(reader.readVarintAsInt());
+        case 3 -> new ProbeReply(reader.readString(), reader.readLong(), reader.readBoolean());
         default -> throw new MalformedDataException("gateway message has unknown type=" + type);
       };
     }

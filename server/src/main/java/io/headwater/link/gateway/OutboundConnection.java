@@ -4,6 +4,9 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkConfig;
+import io.headwater.link.RoutedPacket.Route;
+import io.headwater.link.gateway.LinkProtocol.ProbeReply;
+import io.headwater.link.gateway.LinkProtocol.RouteProbe;
 import io.headwater.link.gateway.LinkProtocol.Status;
 import io.headwater.link.pacing.DelayWindow;
 import io.headwater.link.pacing.RelayCredit;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** One connection to a gateway, which sends frames as paced chunks. Runs on the I/O scheduler. */
 final class OutboundConnection implements Network.Listener {
@@ -26,12 +30,17 @@ final class OutboundConnection implements Network.Listener {
     /** {@link #getRelayCredits} has changed from {@code previousCredits}. */
     void onRelayReport(OutboundConnection connection, Map<String, RelayCredit> previousCredits);
 
+    /** The destination has answered a probe that started at this node. */
+    void onProbeReply(ProbeReply reply);
+
     /** {@link #getUnroutableCount} has changed. */
     void onRoutingReport(OutboundConnection connection);
 
     /** The connection is closed; {@code refused} tells that the gateway rejected the handshake. */
     void onFailed(OutboundConnection connection, String cause, boolean refused);
   }
+
+  private record RelayedProbe(long token, Consumer<Boolean> receiver) {}
 
   private static final int HANDSHAKE_TIMEOUT_TICKS = 12;
   private static final int SILENCE_TIMEOUT_TICKS = 8;
@@ -70,6 +79,10 @@ final class OutboundConnection implements Network.Listener {
   private final Network.Connection connection;
   private final LinkProtocol.Handshake handshake;
   private final ArrayDeque<byte[]> unsentFrames = new ArrayDeque<>();
+
+  /** The receivers of the replies to other sites' probes, which the gateway answers in order. */
+  private final ArrayDeque<RelayedProbe> relayedProbes = new ArrayDeque<>();
+
   private DelayWindow window;
   private Map<String, RelayCredit> relayCredits = Map.of();
   private int frameOffset;
@@ -81,11 +94,12 @@ final class OutboundConnection implements Network.Listener {
   private long limitedUntilNanos;
   private int silentTickCount;
   private long lastMessageNanos;
+  private long lastAcknowledgementNanos;
+  private long lastRelayToken;
   private boolean sentSinceTick;
   private boolean timerScheduled;
   private boolean accepted;
   private int unroutableCount;
-  private boolean relayAccepted;
   private boolean closed;
 
   OutboundConnection(NodeContext node, SiteContext site, String address, Owner owner) {
@@ -101,23 +115,12 @@ final class OutboundConnection implements Network.Listener {
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
     String siteName = site.name();
-    handshake =
-        new LinkProtocol.Handshake(
-            node.clusterVersions().get(),
-            config.siteName(),
-            siteName,
-            config.partitionCount(),
-            config.isRelaySite(siteName));
+    handshake = new LinkProtocol.Handshake(node.clusterVersions().get(), config.siteName(), siteName, config.partitionCount());
     connection.send(handshake.encode());
   }
 
   LinkProtocol.Handshake getHandshake() {
     return handshake;
-  }
-
-  /** Returns whether the gateway takes packets that come from a third site. */
-  boolean isRelayAccepted() {
-    return relayAccepted;
   }
 
   /** Returns the gateway's last report, which is not modified later. */
@@ -186,6 +189,16 @@ final class OutboundConnection implements Network.Listener {
         : getTimeUntilUnresponsive();
   }
 
+  /**
+   * Returns for how long an acknowledgement has been overdue, or 0. Unlike silence, this also shows
+   * a cut of only the direction to the gateway.
+   */
+  long getOverdueNanos() {
+    long nowNanos = node.clock().getNanoTime();
+    long expectedNanos = window.findExpectedAcknowledgementNanos().orElse(nowNanos);
+    return Math.max(0, Math.min(nowNanos - expectedNanos, nowNanos - lastAcknowledgementNanos));
+  }
+
   private Duration getTimeUntil(long timeNanos) {
     return Duration.ofNanos(Math.max(0, timeNanos - node.clock().getNanoTime()));
   }
@@ -209,6 +222,23 @@ final class OutboundConnection implements Network.Listener {
     unsentFrames.add(frame);
     unsentBytes += frame.length;
     sendChunks();
+  }
+
+  /** Sends a probe of this node, whose {@code token} must be positive. */
+  void sendProbe(String destinationSite, long token, long bytesPerSecond) {
+    var route = new Route(handshake.senderSite(), destinationSite);
+    sendChunk(new RouteProbe(route, token, bytesPerSecond).encode(), node.clock().getNanoTime());
+  }
+
+  /**
+   * Passes on {@code probe}, and prepares for its rate. {@code receiver} gets the result, unless
+   * the connection fails.
+   */
+  void relayProbe(RouteProbe probe, Consumer<Boolean> receiver) {
+    window.raiseRate((double) probe.bytesPerSecond());
+    relayedProbes.add(new RelayedProbe(--lastRelayToken, receiver));
+    sendChunk(
+        new RouteProbe(probe.route(), lastRelayToken, 0).encode(), node.clock().getNanoTime());
   }
 
   /** Lets the link's queue drain, and meanwhile samples the delay with heartbeats. */
@@ -256,6 +286,7 @@ final class OutboundConnection implements Network.Listener {
       if (accepted) {
         switch (LinkProtocol.GatewayMessage.decode(message)) {
           case Status status -> handleStatus(status);
+          case ProbeReply reply -> handleProbeReply(reply);
           case LinkProtocol.RoutingReport report -> {
             unroutableCount = report.unroutableCount();
             owner.onRoutingReport(this);
@@ -263,7 +294,6 @@ final class OutboundConnection implements Network.Listener {
           case LinkProtocol.RelayReport report -> {
             Map<String, RelayCredit> previousCredits = relayCredits;
             relayCredits = report.credits();
-            relayAccepted = true;
             owner.onRelayReport(this, previousCredits);
           }
         }
@@ -294,14 +324,23 @@ final class OutboundConnection implements Network.Listener {
     accepted = true;
     long nowNanos = node.clock().getNanoTime();
     window = new DelayWindow(node.paths(), site.name(), nowNanos);
+    lastAcknowledgementNanos = nowNanos;
     sendChunk(LinkProtocol.encodeHeartbeatChunk(), nowNanos);
     owner.onAccepted(this);
+  }
+
+  private void handleProbeReply(ProbeReply reply) {
+    if (!relayedProbes.isEmpty() && relayedProbes.element().token == reply.token()) {
+      relayedProbes.remove().receiver.accept(reply.delivered());
+    } else if (reply.token() > 0 && reply.delivered()) {
+      owner.onProbeReply(reply);
+    }
   }
 
   private void handleStatus(Status status) {
     undecodedFrameCount = status.undecodedFrameCount();
     if (status.arrivalMicros() != Status.NO_ARRIVAL) {
-
+      lastAcknowledgementNanos = node.clock().getNanoTime();
       window.setWeight(site.repairBacklog().getNodeWeight(node.share().getWeight()));
       window.recordAcknowledgement(status.arrivalMicros() * 1000, node.clock().getNanoTime());
     }

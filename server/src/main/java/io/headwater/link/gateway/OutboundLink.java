@@ -6,6 +6,7 @@ import io.headwater.link.LinkFailure;
 import io.headwater.link.RoutedPacket;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.compression.FrameEncoder;
+import io.headwater.link.gateway.LinkProtocol.ProbeReply;
 import io.headwater.link.pacing.CompressionRatios;
 import io.headwater.link.pacing.DelayWindow;
 import io.headwater.link.pacing.PacketQueue;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +53,7 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private final NodeContext node;
   private final SiteContext site;
   private final Function<String, SiteContext> sites;
-  private final Runnable relayListener;
+  private final Consumer<ProbeReply> probeListener;
   private final SessionArbiter arbiter;
   private final CompressionRatios ratios = new CompressionRatios();
   private final PacketQueue queue;
@@ -59,7 +61,6 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private final AtomicLong connectionNumber = new AtomicLong();
   private volatile PathState pathState = PathState.DISCONNECTED;
   private volatile Map<String, RelayCredit> relayCredits = Map.of();
-  private volatile boolean relayAccepted;
   private volatile @Nullable LinkFailure failure;
   private volatile double bytesPerSecond;
   private @Nullable FramePump pump;
@@ -73,20 +74,21 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
   private long ratePeriodStartBytes;
   private long deliveryBytesPerSecond;
   private double backlogShare;
+  private boolean sharedBySinks;
 
   /**
-   * {@code sites} finds the other ends of relayed packets. {@code relayListener} runs whenever the
-   * result of {@link #getRelayCredit} may have changed.
+   * {@code sites} finds the other ends of relayed packets. {@code probeListener} gets the replies
+   * to this node's probes.
    */
   OutboundLink(
       NodeContext node,
       SiteContext site,
       Function<String, SiteContext> sites,
-      Runnable relayListener) {
+      Consumer<ProbeReply> probeListener) {
     this.node = node;
     this.site = site;
     this.sites = sites;
-    this.relayListener = relayListener;
+    this.probeListener = probeListener;
     queue = new PacketQueue(node.clock(), ratios);
     arbiter = new SessionArbiter(node.clock(), queue);
     dialer = new GatewayDialer(node, site, this);
@@ -160,16 +162,15 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     return pathState;
   }
 
-  /** Returns null unless this link's gateway can relay to {@code destinationSite}. */
-  @Nullable RelayCredit getRelayCredit(String destinationSite) {
+  /** Returns whether packets for {@code destinationSite} wait at this link's gateway. */
+  boolean isRelayBacklogged(String destinationSite) {
     RelayCredit credit = relayCredits.get(destinationSite);
-    return credit != null && credit.isReachable() ? credit : null;
+    return credit != null && credit.isBacklogged();
   }
 
   /** Returns the credit for a source that relays over this link. */
   RelayCredit createRelayCredit(long receivedBytes) {
-    return new RelayCredit(
-        receivedBytes, queue.getBytes(), relayAccepted ? queue.getThresholdBytes() : 0);
+    return new RelayCredit(receivedBytes, queue.getBytes(), queue.getThresholdBytes());
   }
 
   void handleTick() {
@@ -185,7 +186,6 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
       dialer.searchBetterGateway();
     }
     if (pump != null) {
-
       pump.getConnection().handleTick();
     }
     Duration remaining = pump == null ? null : pump.getConnection().getTimeUntilSuspected();
@@ -198,6 +198,39 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
   void startDialing() {
     dialer.dialPreferredGateway();
+  }
+
+  /** Returns the connection in use, or null while disconnected. */
+  @Nullable OutboundConnection findConnection() {
+    return pump == null ? null : pump.getConnection();
+  }
+
+  Duration getDialPeriod() {
+    return dialer.getPeriod();
+  }
+
+  /** Returns whether another gateway of the site has answered, and is about to take over. */
+  boolean hasSuccessor() {
+    return successor != null;
+  }
+
+  /** States whether this link carries the same statements for several sinks. */
+  void setSharedBySinks(boolean sharedBySinks) {
+    this.sharedBySinks = sharedBySinks;
+  }
+
+  /** The connections that share a gateway share one cache's memory there. */
+  @Override
+  public int getStatementCacheBytes() {
+    int gatewayCount = Math.max(1, site.getAddresses().size());
+    return sharedBySinks
+        ? StatementCache.MAX_BYTES / Math.ceilDiv(node.share().getSenderCount(), gatewayCount)
+        : 0;
+  }
+
+  @Override
+  public void onProbeReply(ProbeReply reply) {
+    probeListener.accept(reply);
   }
 
   Bottleneck getBottleneck() {
@@ -404,8 +437,6 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
 
   private void publishRelayCredits() {
     relayCredits = pump == null ? Map.of() : pump.getConnection().getRelayCredits();
-    relayAccepted = pump != null && pump.getConnection().isRelayAccepted();
-    relayListener.run();
   }
 
   private void publishPathState() {

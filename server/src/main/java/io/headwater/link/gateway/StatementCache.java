@@ -7,15 +7,15 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements that most recently crossed a relay connection, numbered consecutively. Both ends
- * add the same statements in the same order, so they evict the same ones; the limits are therefore
+ * The statements that most recently crossed a connection, numbered consecutively. Both ends add the
+ * same statements in the same order, so they evict the same ones; the charged sizes are therefore
  * part of the link format. Not thread-safe.
  */
 final class StatementCache {
   static final long NOT_FOUND = -1;
 
   /** About two seconds of catch-up at a node's share of a gigabit link. */
-  static final long MAX_BYTES = 32 << 20;
+  static final int MAX_BYTES = 32 << 20;
 
   /** The heap that a statement's objects and index entry take. */
   private static final int ENTRY_OVERHEAD_BYTES = 224;
@@ -29,13 +29,28 @@ final class StatementCache {
   private final long[] fingerprints;
 
   private final Long2LongMap numbersByFingerprint = new Long2LongOpenHashMap();
+  private int maxBytes;
   private long firstNumber;
   private long endNumber;
   private long totalBytes;
 
-  StatementCache(boolean searchable) {
+  private StatementCache(boolean searchable) {
     fingerprints = new long[searchable ? SLOT_COUNT : 0];
     numbersByFingerprint.defaultReturnValue(NOT_FOUND);
+  }
+
+  /**
+   * Returns {@code cache}, or a new one if it is null, with the limit {@code maxBytes}. Returns
+   * null for a limit of 0.
+   */
+  static @Nullable StatementCache resizeCache(
+      @Nullable StatementCache cache, int maxBytes, boolean searchable) {
+    if (maxBytes == 0) {
+      return null;
+    }
+    StatementCache resized = cache == null ? new StatementCache(searchable) : cache;
+    resized.maxBytes = maxBytes;
+    return resized;
   }
 
   /**
@@ -59,7 +74,7 @@ final class StatementCache {
     }
     statements[getSlot(endNumber++)] = statement;
     totalBytes += getChargedBytes(statement);
-    while (totalBytes > MAX_BYTES) {
+    while (totalBytes > maxBytes) {
       int slot = getSlot(firstNumber);
       totalBytes -= getChargedBytes(statements[slot]);
       statements[slot] = null;

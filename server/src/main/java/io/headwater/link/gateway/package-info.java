@@ -6,10 +6,10 @@
  * node of the other site. One I/O scheduler owns all connections and timers. Each remote site has a
  * scheduler that encodes and one that decodes, so a slow frame never delays an acknowledgement.
  *
- * <p>With {@code replication.relay}, {@code RoutedLink} sends the other sinks' packets over the
- * connection to the first sink, and {@code FrameDispatcher} there passes them on. Sessions stay end
- * to end. A statement that has just crossed the connection for one sink is a reference for the
- * next.
+ * <p>{@code RouteTable} gives each {@code RoutedLink} a {@code SitePath}: the direct connection, or
+ * the connection to a <i>relay</i>, a third site whose {@code FrameDispatcher} passes the packets
+ * on. Sessions stay end to end. A statement that has just crossed a connection for one sink is a
+ * reference for the next.
  */
 @NullMarked
 package io.headwater.link.gateway;

@@ -169,6 +169,16 @@ public final class DelayWindow {
     this.weight = weight;
   }
 
+  /**
+   * Widens the window to {@code bytesPerSecond}, unless the path has a queue. An unused window
+   * shrinks again.
+   */
+  public void raiseRate(double bytesPerSecond) {
+    if (!isCongested()) {
+      windowBytes = Math.clamp(bytesPerSecond * roundTripNanos / 1e9, windowBytes, MAX_BYTES);
+    }
+  }
+
   public boolean isOpen() {
     return inFlightBytes < windowBytes;
   }

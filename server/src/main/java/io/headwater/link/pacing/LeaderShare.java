@@ -28,4 +28,9 @@ public final class LeaderShare {
   public double getWeight() {
     return fraction * senderCount;
   }
+
+  /** Returns the number of this site's nodes that lead a partition. */
+  public int getSenderCount() {
+    return senderCount;
+  }
 }

@@ -3,14 +3,14 @@ package io.headwater.link.pacing;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.link.SiteLink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's flow control for one third site. Sizes are uncompressed varints.
  *
  * @param receivedBytes what has arrived for that site over the reporting connection
  * @param queuedBytes what waits in the gateway's {@link PacketQueue} for that site
- * @param thresholdBytes that queue's threshold, which is 80 ms of its link, or 0 if that link is
- *     down or refuses relayed packets
+ * @param thresholdBytes that queue's threshold, which is 80 ms of its link
  */
 public record RelayCredit(long receivedBytes, long queuedBytes, long thresholdBytes) {
   /**
@@ -43,8 +43,10 @@ public record RelayCredit(long receivedBytes, long queuedBytes, long thresholdBy
             < Math.min(WINDOW_FACTOR * thresholdBytes, PacketQueue.MAX_BYTES / 2);
   }
 
-  public boolean isReachable() {
-    return thresholdBytes > 0;
+  public boolean hasEqualCounts(@Nullable RelayCredit other) {
+    return other != null
+        && receivedBytes == other.receivedBytes
+        && queuedBytes == other.queuedBytes;
   }
 
   public boolean isBacklogged() {

@@ -15,7 +15,7 @@ import java.util.Map;
  *       of starving those that poll last (journal/overload.md).
  *   <li>On a relay connection, the sinks of a partition get equal literal bytes. A session that
  *       trails another sends only references, so it has priority until it has caught up, and both
- *       stay within the {@link StatementCache} (journal/relay.md).
+ *       stay within the {@link StatementCache} (journal/routing.md).
  * </ul>
  */
 public final class SessionArbiter {

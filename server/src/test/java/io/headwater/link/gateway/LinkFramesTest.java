@@ -26,16 +26,19 @@ import org.junit.jupiter.api.Test;
 
 /** The routes and references in the frames of a relay connection. */
 class LinkFramesTest {
-  private static final LinkProtocol.Handshake HANDSHAKE =
-      new LinkProtocol.Handshake(SUPPORTED, "a", "b", 4, true);
+  private static final LinkProtocol.Handshake HANDSHAKE = new LinkProtocol.Handshake(SUPPORTED, "a", "b", 4);
 
   @AutoClose private final LinkFrameEncoder encoder = new LinkFrameEncoder(HANDSHAKE);
   @AutoClose private final LinkFrameDecoder decoder = new LinkFrameDecoder(HANDSHAKE, true);
+  private int cacheBytes = StatementCache.MAX_BYTES;
 
   @Test
   void restoresRandomMixturesOfLiteralsAndReferences() {
     var random = new SplittableRandom(1);
     for (int frame = 0; frame < 100; frame++) {
+      if (random.nextInt(10) == 0) {
+        cacheBytes = List.of(0, 2000, StatementCache.MAX_BYTES).get(random.nextInt(3));
+      }
       List<RoutedPacket> packets = new ArrayList<>();
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         List<Statement> statements = new ArrayList<>();
@@ -67,7 +70,7 @@ class LinkFramesTest {
 
   @Test
   void repeatsEvictedStatements() {
-    int payloadBytes = (int) (StatementCache.MAX_BYTES / 4);
+    int payloadBytes = StatementCache.MAX_BYTES / 4;
     List<Statement> statements =
         IntStream.rangeClosed(1, 4)
             .mapToObj(sequence -> createStatement(sequence, payloadBytes, false))
@@ -83,14 +86,22 @@ class LinkFramesTest {
     try (var other = new LinkFrameEncoder(HANDSHAKE)) {
       List<RoutedPacket> packets =
           List.of(createPacket("b", statements), createPacket("b", statements));
-      byte[] frame = other.encodeFrame(packets, Effort.FAST, Bottleneck.NONE).bytes();
-      // Bottleneck, route count, packet count, two run counts and literalCount precede
+      byte[] frame = other.encodeFrame(packets, Effort.FAST, Bottleneck.NONE, cacheBytes).bytes();
+      // Bottleneck, four bytes of cache size, route count, packet count, two run counts and
+      // literalCount precede
       // numberOffset.
-      frame[6] = 2;
+      frame[10] = 2;
       assertThatThrownBy(() -> decoder.decodeFrame(frame))
           .isInstanceOf(MalformedDataException.class)
           .hasMessageContaining("statement 1, which is not cached");
     }
+  }
+
+  @Test
+  void rejectsCacheAboveTheLimit() {
+    cacheBytes = StatementCache.MAX_BYTES + 1;
+    assertThatThrownBy(() -> transferFrame(List.of(createPacket("b", List.of()))))
+        .hasMessageContaining("cacheBytes=33554433");
   }
 
   @Test
@@ -106,18 +117,18 @@ class LinkFramesTest {
   }
 
   @Test
-  void rejectsRelayedPacketUnlessRelayIsEnabled() {
+  void rejectsRelayedPacketUnlessRoutingIsEnabled() {
     List<RoutedPacket> packets = List.of(createPacket("c", List.of()));
-    byte[] frame = encoder.encodeFrame(packets, Effort.FAST, Bottleneck.NONE).bytes();
+    byte[] frame = encoder.encodeFrame(packets, Effort.FAST, Bottleneck.NONE, cacheBytes).bytes();
     try (var refusingDecoder = new LinkFrameDecoder(HANDSHAKE, false)) {
       assertThatThrownBy(() -> refusingDecoder.decodeFrame(frame))
-          .hasMessageContaining("replication.relay is false");
+          .hasMessageContaining("replication.routing is false");
     }
   }
 
   /** Checks that {@code packets} are decoded exactly, and returns the length of their frame. */
   private int transferFrame(List<RoutedPacket> packets) {
-    byte[] frame = encoder.encodeFrame(packets, Effort.FAST, Bottleneck.LINK).bytes();
+    byte[] frame = encoder.encodeFrame(packets, Effort.FAST, Bottleneck.LINK, cacheBytes).bytes();
     assertThat(decoder.decodeFrame(frame))
         .usingRecursiveComparison()
         .withEqualsForType(Arrays::equals, byte[].class)

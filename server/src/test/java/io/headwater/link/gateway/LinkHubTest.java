@@ -213,13 +213,11 @@ class LinkHubTest {
   @Test
   void refusesHandshakeWithTheCause() {
     int count = SimulatedSites.PARTITION_COUNT;
-    assertThat(
-            sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "x", count, false).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "x", count).encode()))
         .contains("this is site b", "expected site x");
-    assertThat(
-            sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count, false).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count).encode()))
         .contains("does not list site x");
-    assertThat(sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "b", 3, false).encode()))
+    assertThat(sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "a", "b", 3).encode()))
         .contains("partition_count is 120 at site b but 3 at site a");
     assertThat(sendUntilClosed(new byte[20])).contains("expected a link handshake");
   }
@@ -228,8 +226,8 @@ class LinkHubTest {
   void reportsAnUnlistedSiteWhileItDials() {
     LinkHub hub = sites.getNode("b1").hub();
     int count = SimulatedSites.PARTITION_COUNT;
-    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count, false).encode());
-    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "y", "z", count, false).encode());
+    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "x", "b", count).encode());
+    sendUntilClosed(new LinkProtocol.Handshake(SUPPORTED, "y", "z", count).encode());
     assertThat(hub.getUnlistedSites()).containsExactly("x");
 
     simulator.runFor(Duration.ofSeconds(31));
@@ -239,8 +237,7 @@ class LinkHubTest {
   @Test
   void malformedInputClosesOnlyItsConnection() {
     byte[] handshake =
-        new LinkProtocol.Handshake(SUPPORTED, "a", "b", SimulatedSites.PARTITION_COUNT, false)
-            .encode();
+        new LinkProtocol.Handshake(SUPPORTED, "a", "b", SimulatedSites.PARTITION_COUNT).encode();
     byte[] badFrame = {-1, -1, -1};
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(badFrame, 0, badFrame.length));
     sendUntilClosed(handshake, LinkProtocol.encodeChunk(new byte[0], 0, 0));

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.link.Packet;
+import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.Statement;
 import io.headwater.link.gateway.LinkProtocol.GatewayMessage;
 import io.headwater.link.gateway.LinkProtocol.Handshake;
+import io.headwater.link.gateway.LinkProtocol.RouteProbe;
 import io.headwater.link.gateway.LinkProtocol.Status;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
@@ -29,7 +31,7 @@ class LinkProtocolFuzzTest {
           assertThat(Handshake.decode(handshake.encode())).isEqualTo(handshake);
           return handshake.senderSite().length();
         },
-        new Handshake(SUPPORTED, "site-a", "site-b", 256, false).encode());
+        new Handshake(SUPPORTED, "site-a", "site-b", 256).encode());
   }
 
   @Test
@@ -41,6 +43,17 @@ class LinkProtocolFuzzTest {
           return message instanceof Status status && status.arrivalMicros() == Status.NO_ARRIVAL;
         },
         new Status(1, 1000).encode());
+  }
+
+  @Test
+  void rejectsOrPreservesEveryProbe() {
+    fuzzParser(
+        input -> {
+          RouteProbe probe = RouteProbe.decode(input);
+          assertThat(RouteProbe.decode(probe.encode())).isEqualTo(probe);
+          return probe.route().originSite().length();
+        },
+        new RouteProbe(new Route("site-a", "site-c"), 7, 1000).encode());
   }
 
   @Test

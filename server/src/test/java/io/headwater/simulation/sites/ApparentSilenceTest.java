@@ -54,7 +54,7 @@ final class ApparentSilenceTest {
 
   private static final int LINK_BYTES_PER_SECOND = 20_000;
 
-  private final ScriptedSites sites = ScriptedSites.startSites(1);
+  private final ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(1);
   private final Deployment deployment = sites.deployment;
 
   @Test

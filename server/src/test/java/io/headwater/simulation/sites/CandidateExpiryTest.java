@@ -21,7 +21,7 @@ final class CandidateExpiryTest {
   @ParameterizedTest
   @EnumSource
   void expiresNoKeyAndAcceptsNoWriteBeforeTheFork(Fault fault) {
-    var sites = ScriptedSites.startSites(fault == Fault.LEADER_CHANGE ? 3 : 1);
+    var sites = ScriptedSites.startSitesWithoutRouting(fault == Fault.LEADER_CHANGE ? 3 : 1);
     KeyHistory key = sites.getKey(0);
     sites.runOperation(sites.siteA, Kind.EXPIRE, key);
     sites.waitUntil(

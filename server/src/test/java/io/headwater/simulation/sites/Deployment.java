@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.link.LinkConfig.Routing;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
@@ -15,6 +16,8 @@ import java.util.random.RandomGenerator;
 
 /** Three simulated sites with their clients, operator and checkers. */
 final class Deployment {
+  static final Routing NO_ROUTING = new Routing(false, 1);
+
   /** The wall time of a {@link SimulatedProcess} without an offset, when the simulation starts. */
   final long wallTimeOriginMillis;
 
@@ -28,6 +31,9 @@ final class Deployment {
   final CommitHistory history;
   final Clients clients;
   final Operator operator;
+
+  /** The routing of processes that start later. Without it, a cut link separates its two sites. */
+  Routing routing;
 
   /** Injects a bug into the partition stores of processes that start later. */
   UnaryOperator<PartitionStore> storeDecorator = UnaryOperator.identity();
@@ -43,6 +49,12 @@ final class Deployment {
   /** Creates stopped sites, whose clocks differ by up to two hours. */
   Deployment(long seed, RunParameters parameters, boolean traced) {
     this.parameters = parameters;
+    routing =
+        switch (Math.floorMod(seed, 4)) {
+          case 2 -> NO_ROUTING;
+          case 3 -> new Routing(true, 1);
+          default -> Routing.DEFAULT;
+        };
     simulator = new Simulator(seed);
     random = simulator.splitRandom();
     log = new RunLog(simulator, traced);

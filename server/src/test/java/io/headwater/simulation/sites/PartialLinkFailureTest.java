@@ -2,21 +2,19 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.protocol.SourceMessage;
-import java.time.Duration;
+import io.headwater.cluster.model.SiteStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink stays current while any path to it works. */
 final class PartialLinkFailureTest {
-  private static final long RELAY_SEED = 3;
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void movesLeadershipOffANodeWhileItLacksItsLink(boolean atSource) {
-    ScriptedSites sites = ScriptedSites.startSites(3);
+    ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(3);
     Site site = atSource ? sites.siteA : sites.siteB;
     Site remoteSite = atSource ? sites.siteB : sites.siteA;
     sites.runForSeconds(3);
@@ -49,63 +47,70 @@ final class PartialLinkFailureTest {
     }
   }
 
-  /** The relay loses every packet, or all but those of the handshake. */
+  /**
+   * Seeds divisible by four have the default routing, and each has other delays between the sites.
+   */
   @ParameterizedTest
-  @ValueSource(classes = {SourceMessage.class, SourceMessage.Stream.class})
-  void bypassesARelayThatLosesPackets(Class<?> droppedType) {
-    ScriptedSites sites =
-        new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
-    sites.runForSeconds(10);
-    boolean[] relayed = {isRelayed(sites)};
-    assertThat(relayed[0]).isTrue();
-    sites.deployment.packets.filter =
-        (_, toSite, _, message) ->
-            relayed[0] && toSite.equals(sites.siteC) && droppedType.isInstance(message);
-    for (int step = 0; step < 60; step++) {
-      sites.runForSeconds(0.1);
-      relayed[0] = isRelayed(sites);
+  @CsvSource({
+    "4, true, true, 3", "8, true, false, 3", "12, false, true, 3", "16, true, true, 6",
+    "20, true, false, 6", "24, false, true, 6", "28, true, true, 3", "32, true, true, 4"
+  })
+  void sinkStaysWithinTwoSecondsWhileItsPathFailsAndReturns(
+      long seed, boolean cutToSink, boolean cutToSource, int siteCount) {
+    var sites =
+        new ScriptedSites(seed, RunParameters.createDefault(3, 2, 12).withSiteCount(siteCount));
+    Deployment deployment = sites.deployment;
+    deployment.setLatency(sites.siteA, sites.siteB, 40);
+    deployment.setLatency(sites.siteA, sites.siteC, 75);
+    deployment.setLatency(sites.siteB, sites.siteC, 75);
+    sites.startNodes();
+    sites.runForSeconds(8);
+
+    if (cutToSink) {
+      deployment.forEachHostPair(sites.siteA, sites.siteC, deployment.network::block);
     }
+    if (cutToSource) {
+      deployment.forEachHostPair(sites.siteC, sites.siteA, deployment.network::block);
+    }
+    assertLagBelowTwoSeconds(sites);
+    assertThat(sites.getStatus(sites.siteA).listLinks(sites.siteC.name))
+        .allMatch(link -> link.connected() && link.relay() != null && !link.directConnected());
+    assertCurrent(sites, sites.siteC, 3);
+    deployment.network.healAll();
+    assertLagBelowTwoSeconds(sites);
 
-    assertCurrent(sites, sites.siteC, 20);
-
-    relayed[0] = false;
-    sites.runForSeconds(60);
-    assertThat(isRelayed(sites)).isTrue();
+    assertThat(sites.getStatus(sites.siteA).listLinks(sites.siteC.name))
+        .allMatch(SiteStatus.Link::directConnected);
     sites.checkConvergence();
   }
 
-  @ParameterizedTest
-  @ValueSource(doubles = {2, 3, 3.6, 4.2, 5, 6, 7.5, 10, 14})
-  void keepsTheRelayAfterAnOutageOfTheSink(double outageSeconds) {
-    ScriptedSites sites =
-        new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
-    sites.runForSeconds(10);
-    sites.deployment.packets.filter = (_, toSite, _, _) -> toSite.equals(sites.siteC);
-    sites.runForSeconds(outageSeconds);
-    sites.deployment.packets.filter = (_, _, _, _) -> false;
-    sites.runForSeconds(15);
+  @Test
+  void switchesOverWithoutLossToASinkWhosePathIsCut() {
+    ScriptedSites sites = ScriptedSites.startSites(1);
+    sites.deployment.cutLink(sites.siteA, sites.siteB);
+    sites.runForSeconds(4);
+    int writeId = sites.writeKey(sites.siteA, sites.getKey(0));
 
-    assertThat(isRelayed(sites)).as("the relay is in use").isTrue();
+    sites.promoteSite(sites.siteB, 0);
+
+    assertThat(sites.readKey(sites.siteB, sites.getKey(0))).isEqualTo(writeId);
+    sites.replicateWrite(sites.siteB, sites.getKey(1), sites.siteA, sites.siteC);
+    sites.checkConvergence();
   }
 
-  @ParameterizedTest
-  @ValueSource(doubles = {2, 3, 3.6, 4.2, 5, 6, 7.5, 10, 14})
-  void keepsTheRelayAfterADiskStallAtTheSink(double stallSeconds) {
-    ScriptedSites sites =
-        new ScriptedSites(RELAY_SEED, RunParameters.createDefault(1, 1, 12)).startNodes();
-    sites.runForSeconds(10);
-    SiteNode sink = sites.findLeader(sites.siteC);
-    sink.process.stallScheduler(
-        sink.syncScheduler, Duration.ofMillis((long) (stallSeconds * 1000)));
-    sites.writeKey(sites.siteA, sites.getKey(0));
-    sites.runForSeconds(stallSeconds + 15);
-
-    assertThat(isRelayed(sites)).as("the relay is in use").isTrue();
-  }
-
-  private static boolean isRelayed(ScriptedSites sites) {
-    return sites.getStatus(sites.siteA).nodes().getFirst().report().links().stream()
-        .anyMatch(link -> link.relay() != null);
+  /** Writes for about 10 s, and checks the lag that both ends report for every sink. */
+  private static void assertLagBelowTwoSeconds(ScriptedSites sites) {
+    for (int step = 0; step < 80; step++) {
+      sites.writeKey(sites.siteA, sites.getKey(step % 2, 0));
+      for (Site sink : sites.deployment.getOtherSites(sites.siteA)) {
+        assertThat(sites.getSinkProgress(sites.siteA, sink).lagSeconds())
+            .as("lag of %s", sink)
+            .isLessThan(2);
+      }
+      assertThat(sites.getStatus(sites.siteC).upstream().lagSeconds())
+          .as("lag that the sink reports")
+          .isLessThan(2);
+    }
   }
 
   private static void assertCurrent(ScriptedSites sites, Site sink, int durationSeconds) {

@@ -341,7 +341,7 @@ final class PromotionQuorumTest {
   }
 
   private void startSites(RunParameters parameters) {
-    sites = ScriptedSites.startSites(parameters);
+    sites = ScriptedSites.startSitesWithoutRouting(parameters);
   }
 
   /** Returns a write of the first key that {@code sink} has served, and that site B lacks. */

@@ -17,7 +17,7 @@ final class PromotionRuleTest {
   private static final RunParameters LARGE_PARTITION =
       RunParameters.createDefault(1, 1, 4500).withBounds(1024, RunParameters.LARGE_BOUND);
 
-  private final ScriptedSites sites = ScriptedSites.startSites(1);
+  private final ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(1);
   private final Site siteA = sites.siteA;
   private final Site siteB = sites.siteB;
   private final Site siteC = sites.siteC;

@@ -26,7 +26,7 @@ record RunParameters(
     Duration fullsyncInterval,
     boolean tinyLog) {
   static final long LARGE_BOUND = 1L << 30;
-  static final int MAX_SITE_COUNT = 5;
+  static final int MAX_SITE_COUNT = 6;
 
   /** Returns parameters with bounds that no test reaches. */
   static RunParameters createDefault(int nodeCount, int partitionCount, int keyCount) {

@@ -50,6 +50,17 @@ final class ScriptedSites {
     return new ScriptedSites(1, parameters).startNodes();
   }
 
+  /** Like {@link #startSites(int)}, but a cut link separates its two sites. */
+  static ScriptedSites startSitesWithoutRouting(int nodeCount) {
+    return startSitesWithoutRouting(RunParameters.createDefault(nodeCount, 1, 12));
+  }
+
+  static ScriptedSites startSitesWithoutRouting(RunParameters parameters) {
+    var sites = new ScriptedSites(1, parameters);
+    sites.deployment.routing = Deployment.NO_ROUTING;
+    return sites.startNodes();
+  }
+
   /** Returns single-node sites that purge every tombstone at once. */
   static ScriptedSites startSitesWithoutTombstones() {
     return startSites(

@@ -257,7 +257,7 @@ final class SiteNode {
             parameters.fullsyncInterval(),
             CatchUp.AUTO,
             0,
-            /* relay= */ deployment.simulator.getSeed() % 4 == 3,
+            deployment.routing,
             site.failover,
             deployment.getOtherSites(site).stream()
                 .filter(other -> other.configured)

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The drain that {@code promote} and {@code switchover} share, and the reports of both. */
 final class SourceDrainTest {
   private final ScriptedSites sites =
-      ScriptedSites.startSites(RunParameters.createDefault(3, 2, 12));
+      ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(3, 2, 12));
   private final Operator operator = sites.deployment.operator;
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.gateway.LinkHub;
 import io.headwater.record.Version;
-import io.headwater.simulation.Seeds;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,15 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Site "a" sends to "c" through "b", over links of 8 Mbit/s. */
-class RelayTest {
+/** Site "a" sends to fewer sites than it has sinks, over links of 8 Mbit/s in simulated time. */
+class RelayTreeTest {
   private static final double MBPS = 8;
   private static final int PAYLOAD_BYTES = 1000;
   private static final int PACKET_STATEMENT_COUNT = 8;
-  private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(2800);
-  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(1100);
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(6);
 
   /** Sends the same endless statements as the partition's session with the other sink. */
   private static final class Session {
@@ -37,12 +40,14 @@ class RelayTest {
   private LinkHub hub;
   private SiteLink link;
 
-  RelayTest() {
-    restartSites(1);
+  RelayTreeTest() {
+    restartSites(1, 3, 1);
   }
 
-  private void restartSites(long seed) {
-    sites = startSites(seed);
+  private void restartSites(long seed, int siteCount, int maxDirectSinks) {
+    sites = new SimulatedSites(seed, MBPS, IntStream.range(0, siteCount).map(_ -> 3).toArray());
+    sites.routing = new LinkConfig.Routing(true, maxDirectSinks);
+    sites.startAll();
     simulator = sites.simulator;
     hub = sites.getNode("a1").hub();
     link = hub.getLink("c");
@@ -71,13 +76,10 @@ class RelayTest {
     assertThat(sites.getNode("b0").hub().getStatistics("c").relaySite()).isNull();
   }
 
-  @Test
-  void givesBothSinksTheWholeLinkAlthoughOneStartsLater() {
-    Seeds.assertMostSeedsPass(this::startOneSinkLater);
-  }
-
-  private void startOneSinkLater(long seed) {
-    restartSites(seed);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void givesBothSinksTheWholeLinkAlthoughOneStartsLater(long seed) {
+    restartSites(seed, 3, 1);
     startSessions("b");
     simulator.runFor(Duration.ofSeconds(1));
     startSessions("c");
@@ -104,40 +106,121 @@ class RelayTest {
 
   @Test
   void slowSecondHopLimitsOnlyItsSinkAndKeepsTheRelayQueueShort() {
+    sites.network.partition(sites.getHosts("a"), sites.getHosts("c"));
     sites.getBottleneck("b").setBytesPerSecond(SimulatedSites.toBytesPerSecond(MBPS / 4));
     startSessions("b");
     startSessions("c");
     simulator.runFor(Duration.ofSeconds(8));
 
-    Map<String, Double> shares = measureLinkShares();
+    Map<String, Double> shares = measureLinkShares(6);
     assertThat(shares.get("b")).isGreaterThan(0.7);
     assertThat(shares.get("c")).isBetween(0.2, 0.26);
     assertThat(sites.getNode("b1").hub().getStatistics("c").queuedBytes()).isLessThan(256 << 10);
   }
 
   @Test
-  void fallsBackWhileEitherHopIsCutAndReturnsAfterwards() {
-    for (String otherSite : List.of("a", "c")) {
-      long connectionNumber = link.getConnectionNumber();
-      sites.network.partition(sites.getHosts("b"), sites.getHosts(otherSite));
-      simulator.runUntil(() -> !isRelayed(), FALLBACK_TIMEOUT);
-      assertThat(link.getConnectionNumber()).isGreaterThan(connectionNumber);
-      assertDelivery();
+  void bypassesARelayThatAloneLimitsASink() {
+    sites.getBottleneck("b").setBytesPerSecond(SimulatedSites.toBytesPerSecond(MBPS / 8));
+    startSessions("c");
 
-      connectionNumber = link.getConnectionNumber();
-      sites.network.healAll();
-      simulator.runFor(Duration.ofSeconds(2));
-      assertThat(isRelayed()).as("relayed before the return delay").isFalse();
-      simulator.runUntil(this::isRelayed, RETURN_TIMEOUT);
-      assertThat(link.getConnectionNumber()).isGreaterThan(connectionNumber);
-      assertDelivery();
+    simulator.runUntil(() -> !isRelayed(), Duration.ofSeconds(30));
+
+    sessions.values().forEach(session -> session.stalled = true);
+    sites.deliveryListener = (_, _, _) -> {};
+    simulator.runFor(Duration.ofSeconds(60));
+    assertThat(isRelayed()).isFalse();
+  }
+
+  /** Each case names the pair of sites whose path is cut, or none. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ab", "ac", "ad", "bd", "bf", "ce", "bc"})
+  void noneOfSixSitesSendsOverTwoCopies(String cutPair) {
+    restartSites(1, 6, LinkConfig.Routing.DEFAULT.maxDirectSinks());
+    if (!cutPair.isEmpty()) {
+      sites.network.partition(
+          sites.getHosts(cutPair.substring(0, 1)), sites.getHosts(cutPair.substring(1)));
+      simulator.runFor(Duration.ofSeconds(3));
+    }
+    List<String> siteNames = List.of("a", "b", "c", "d", "e", "f");
+    Map<String, Long> startBytes = new LinkedHashMap<>();
+    siteNames.forEach(
+        site -> startBytes.put(site, sites.getBottleneck(site).getTransferredBytes()));
+    List<String> hosts = new ArrayList<>();
+    sites.deliveryListener = (host, _, _) -> hosts.add(host);
+    int packetCount = 300;
+
+    for (int offset = 0; offset < packetCount; offset++) {
+      for (String sink : sites.getRemoteSites("a")) {
+        hub.getLink(sink).send(createPacket(0, offset), Traffic.STREAM);
+      }
+      simulator.runFor(Duration.ofMillis(25));
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(hosts).hasSize(5 * packetCount);
+    double copyBytes = (double) packetCount * PACKET_STATEMENT_COUNT * PAYLOAD_BYTES;
+    for (String site : siteNames) {
+      assertThat(
+              (sites.getBottleneck(site).getTransferredBytes() - startBytes.get(site)) / copyBytes)
+          .as("copies that %s has sent", site)
+          .isLessThan(2.1);
     }
   }
 
   @Test
-  void fallsBackAtOnceWhenTheRelaySiteIsKilled() {
+  void keepsItsRoutesThroughACutOfTheSource() {
+    restartSites(1, 6, 2);
+    Supplier<List<String>> relays =
+        () ->
+            sites.getRemoteSites("a").stream()
+                .map(sink -> hub.getStatistics(sink).relaySite())
+                .toList();
+    assertThat(relays.get()).containsExactly(null, null, "b", "c", "b");
+
+    sites
+        .getRemoteSites("a")
+        .forEach(sink -> sites.network.partition(sites.getHosts("a"), sites.getHosts(sink)));
+    for (int step = 0; step < 400; step++) {
+      if (step == 200) {
+        assertThat(hub.getLink("d").isConnected()).isFalse();
+        sites.network.healAll();
+      }
+      simulator.runFor(Duration.ofMillis(50));
+      assertThat(relays.get()).containsExactly(null, null, "b", "c", "b");
+    }
+    assertThat(hub.getLink("d").isConnected()).isTrue();
+  }
+
+  @Test
+  void fallsBackWhileTheSecondHopIsCutAndReturnsAfterwards() {
+    long connectionNumber = link.getConnectionNumber();
+    sites.network.partition(sites.getHosts("b"), sites.getHosts("c"));
+    simulator.runUntil(() -> !isRelayed(), FALLBACK_TIMEOUT);
+    assertThat(link.getConnectionNumber()).isGreaterThan(connectionNumber);
+    assertDelivery();
+
+    connectionNumber = link.getConnectionNumber();
+    sites.network.healAll();
+    simulator.runFor(Duration.ofSeconds(2));
+    assertThat(isRelayed()).as("relayed before the return delay").isFalse();
+    simulator.runUntil(this::isRelayed, RETURN_TIMEOUT);
+    assertThat(link.getConnectionNumber()).isGreaterThan(connectionNumber);
+    assertDelivery();
+  }
+
+  @Test
+  void exchangesTheRolesOfTheSinksIfTheFirstHopIsCut() {
+    sites.network.partition(sites.getHosts("a"), sites.getHosts("b"));
+
+    simulator.runUntil(
+        () -> !isRelayed() && "c".equals(hub.getStatistics("b").relaySite()), FALLBACK_TIMEOUT);
+    assertDelivery();
+  }
+
+  @Test
+  void fallsBackWhenTheRelaySiteIsKilled() {
     sites.getHosts("b").forEach(host -> sites.getNode(host).process().crash());
-    simulator.runUntil(() -> !isRelayed(), Duration.ofMillis(200));
+    simulator.runUntil(() -> !isRelayed(), FALLBACK_TIMEOUT);
     assertDelivery();
     sites.startNode("b", 0);
     simulator.runUntil(this::isRelayed, RETURN_TIMEOUT.multipliedBy(2));
@@ -151,7 +234,7 @@ class RelayTest {
   }
 
   @Test
-  void goesDirectIfEitherSinkHasTheRelayDisabled() {
+  void goesDirectIfEitherSinkHasRoutingDisabled() {
     for (String sink : List.of("b", "c")) {
       restartSite(sink, false);
       assertThat(isRelayed()).isFalse();
@@ -161,19 +244,13 @@ class RelayTest {
     }
   }
 
-  private void restartSite(String site, boolean relay) {
-    sites.relay = relay;
+  private void restartSite(String site, boolean routing) {
+    sites.routing = new LinkConfig.Routing(routing, 1);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       sites.getNode(site + nodeId).process().crash();
       sites.startNode(site, nodeId);
     }
     simulator.runFor(Duration.ofSeconds(10));
-  }
-
-  private static SimulatedSites startSites(long seed) {
-    var sites = new SimulatedSites(seed, MBPS, 3, 3, 3);
-    sites.relay = true;
-    return sites.startAll();
   }
 
   private boolean isRelayed() {
@@ -218,9 +295,15 @@ class RelayTest {
     }
   }
 
-  /** Returns the payload that each sink receives in 6 s, as a share of the source's capacity. */
+  /**
+   * Returns the payload that each sink receives in four drain periods, as a share of the source's
+   * capacity.
+   */
   private Map<String, Double> measureLinkShares() {
-    int seconds = 6;
+    return measureLinkShares(16);
+  }
+
+  private Map<String, Double> measureLinkShares(int seconds) {
     double packetShare =
         (double) PACKET_STATEMENT_COUNT
             * PAYLOAD_BYTES
@@ -234,7 +317,6 @@ class RelayTest {
     sessions.forEach(
         (name, session) ->
             shares.merge(name.substring(0, 1), packetShare * session.deliveredCount, Double::sum));
-    System.out.println("link shares: " + shares);
     return shares;
   }
 
