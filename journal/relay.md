@@ -1,5 +1,7 @@
 # Relay through the first sink
 
+[Routing](routing.md) has replaced this option. It keeps the statement cache and the flow control.
+
 ## Problem
 
 Both sinks share the source's link, and receive nearly the same bytes. The first sink's outgoing

@@ -2,6 +2,7 @@ package io.headwater.checker;
 
 import io.headwater.checker.faults.FaultContext;
 import io.headwater.checker.faults.FaultKind;
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.load.Site;
 import io.headwater.client.ClientOptions;
 import io.headwater.client.ClusterClient;
@@ -216,7 +217,9 @@ final class CheckOptions {
         new DeploymentOptions()
             .setNodeCount(nodeCount)
             .setLinkMbps(FaultContext.LINK_MBPS)
-            .setNodeMemory("768MiB");
+            .setNodeMemory("768MiB")
+            .setConfig(
+                "replication.synchronous_key_prefixes", "[\"" + KeyKind.SYNCHRONOUS_PREFIX + "\"]");
     if (smallBounds) {
       options
           .setConfig("replication.queue_max_bytes", "128KiB")

@@ -52,7 +52,8 @@ final class RecordingRun {
                 options.getClockTolerance());
         var monitor = new StatusMonitor(sites, recorder)) {
       monitor.awaitRecovery(sites, sites.getFirst().name(), timeout);
-      try (var workload = new Workload(sites, recorder, options.seed, options.rate)) {
+      try (var workload =
+          new Workload(sites, recorder, options.seed, options.rate, deployment != null)) {
         var operator =
             new Operator(
                 sites,

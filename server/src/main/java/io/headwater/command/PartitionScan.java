@@ -150,6 +150,7 @@ public record PartitionScan(
       remainingCount = visited.size() < stepCount ? 0 : remainingCount - visited.size();
       for (Key key : visited) {
         if ((glob == null || glob.matchesText(key.getBytes())) && matchesType(keyspace, key)) {
+          keyspace.recordListedKey(key);
           keys.add(key.getBytes());
           pageBytes += key.getBytes().length;
         }

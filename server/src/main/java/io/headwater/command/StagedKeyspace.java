@@ -118,6 +118,11 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
+  public void recordListedKey(Key key) {
+    parent.recordListedKey(key);
+  }
+
+  @Override
   public long getOmittedKeyCount() {
     return parent.getOmittedKeyCount();
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.config.NodeConfig.ClusterNode;
 import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
+import io.headwater.keyspace.SynchronousKeys;
 import io.headwater.link.LinkConfig.Routing;
 import io.headwater.record.Slots;
 import io.headwater.runtime.CoreAffinity;
@@ -254,6 +255,8 @@ final class ConfigParser {
             "failover",
             "failover_timeout",
             "failover_max_lag",
+            "synchronous_key_prefixes",
+            "synchronous_sink_count",
             "sites");
     List<String> siteNames = new ArrayList<>(List.of(localSite));
     List<RemoteSite> sites = new ArrayList<>();
@@ -280,6 +283,9 @@ final class ConfigParser {
         table.getNonNegativeNumber("link_max_mbps", 0),
         parseRouting(table),
         parseFailover(table),
+        new SynchronousKeys(
+            table.getStrings("synchronous_key_prefixes"),
+            table.getInteger("synchronous_sink_count", 1, 1, 1000)),
         List.copyOf(sites));
   }
 

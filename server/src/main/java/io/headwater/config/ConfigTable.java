@@ -156,6 +156,15 @@ final class ConfigTable {
     return array.valueStream().map(JsonNode::intValue).toList();
   }
 
+  /** Returns an array of strings, which is empty by default. */
+  List<String> getStrings(String key) {
+    JsonNode array = table.path(key);
+    if (hasKey(key) && !(array.isArray() && array.valueStream().allMatch(JsonNode::isTextual))) {
+      throw createError(key, "an array of strings, such as [\"purchase:\"]");
+    }
+    return array.valueStream().map(JsonNode::textValue).toList();
+  }
+
   double getNonNegativeNumber(String key, double defaultValue) {
     JsonNode value = table.path(key);
     if (hasKey(key)

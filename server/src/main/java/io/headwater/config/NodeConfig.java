@@ -1,5 +1,6 @@
 package io.headwater.config;
 
+import io.headwater.keyspace.SynchronousKeys;
 import io.headwater.link.LinkConfig;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.RequestBudget;
@@ -129,6 +130,7 @@ public record NodeConfig(
       double linkMaxMbps,
       LinkConfig.Routing routing,
       FailoverConfig failover,
+      SynchronousKeys synchronousKeys,
       List<RemoteSite> sites) {
     /**
      * A 20-minute outage at 7,500 writes/s per node with five replicas takes about 10 GiB for the

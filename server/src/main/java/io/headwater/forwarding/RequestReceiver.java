@@ -185,6 +185,11 @@ final class RequestReceiver {
     }
 
     @Override
+    public boolean isForwarded() {
+      return true;
+    }
+
+    @Override
     public void execute(Keyspace keyspace) {
       encodedReplies = null;
       expired = context.hasElapsed(context.timeout().dividedBy(2), receivedNanos);

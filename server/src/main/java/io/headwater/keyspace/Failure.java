@@ -39,10 +39,21 @@ public enum Failure {
   /** A key is quarantined, because its record may precede what this site has served. */
   DIVERGED,
   /** The source refused a forwarded write, whose slot is being repaired or will be next. */
-  SLOT_REPAIRING;
+  SLOT_REPAIRING,
+  /** A write of a synchronous key was refused, because too few sinks are connected. */
+  NO_REPLICAS,
+  /** Like {@link #NO_REPLICAS}, but the sinks are resuming their sessions or repairing the slot. */
+  REPLICAS_CATCHING_UP,
+  /** The result would show a write of a synchronous key that too few sinks have confirmed. */
+  UNCONFIRMED_READ,
+  /** The source has committed the write, but too few sinks have confirmed it in time. */
+  UNCONFIRMED_WRITE;
 
   /** Returns whether the operation may have taken effect, or still may. */
   public boolean isOutcomeUnknown() {
-    return this == UNKNOWN_OUTCOME || this == UNANSWERED || this == UNREPLICATED;
+    return this == UNKNOWN_OUTCOME
+        || this == UNANSWERED
+        || this == UNREPLICATED
+        || this == UNCONFIRMED_WRITE;
   }
 }

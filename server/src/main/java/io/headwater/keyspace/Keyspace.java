@@ -81,6 +81,9 @@ public interface Keyspace {
    */
   long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor);
 
+  /** Notes that the result names {@code key}, which {@link #scanKeys} has visited. */
+  default void recordListedKey(Key key) {}
+
   /** Returns the number of quarantined keys that the calls of {@link #scanKeys} have passed. */
   default long getOmittedKeyCount() {
     return 0;

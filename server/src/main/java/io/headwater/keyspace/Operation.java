@@ -5,6 +5,7 @@ import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client command or transaction. It runs atomically on one partition, on a partition or read
@@ -25,6 +26,14 @@ public interface Operation {
   void execute(Keyspace keyspace);
 
   /**
+   * Returns why the last run of a write must not take effect, or null. Called on the partition's
+   * scheduler, in the task that then calls {@link #setPosition}.
+   */
+  default @Nullable Failure findRefusal() {
+    return null;
+  }
+
+  /**
    * Precedes {@link #onSuccess} of a write. {@code position} includes the operation's changes and
    * all that it has read, and is committed together with them.
    */
@@ -41,6 +50,17 @@ public interface Operation {
    * the partition. Called on the partition's scheduler; must not block.
    */
   default void onDeferred() {}
+
+  /**
+   * Tells that this site has finished the operation, whose outcome now waits for a sink. Called on
+   * any thread; must not block.
+   */
+  default void onAwaitingSinks() {}
+
+  /** Returns whether a sink passes the result on, and only once it has stored the changes. */
+  default boolean isForwarded() {
+    return false;
+  }
 
   /** Returns whether the operation may run for long, and access any key in its keys' slot. */
   default boolean containsScript() {

@@ -211,7 +211,9 @@ public final class NodeCore implements KeyValueService {
     statistics.countOperations(partition, followerAllowed, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
-      hosted.getReplica().submitReads(followerAllowed, operations);
+      hosted
+          .getReplica()
+          .submitReads(followerAllowed, hosted.getGate().guardOperations(operations));
     }
   }
 
@@ -220,7 +222,7 @@ public final class NodeCore implements KeyValueService {
     statistics.countOperations(partition, /* followerAllowed= */ false, operations);
     ReplicatedPartition hosted = admitOperations(partition, operations);
     if (hosted != null) {
-      hosted.getReplica().submitWrites(operations);
+      hosted.getReplica().submitWrites(hosted.getGate().guardOperations(operations));
     }
   }
 
@@ -348,7 +350,8 @@ public final class NodeCore implements KeyValueService {
         settings.tombstoneMaxBytes() / maxReplicasPerNode,
         settings.fullsyncInterval(),
         settings.catchUp(),
-        config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR / maxReplicasPerNode);
+        config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR / maxReplicasPerNode,
+        settings.synchronousKeys());
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {

@@ -3,6 +3,7 @@ package io.headwater.replication;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SessionChannel;
@@ -76,7 +77,13 @@ final class CopySession implements InboundPipeline.Handler {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
     return () ->
         new SinkMessage.Ack(
-            endOffset, position, Version.ZERO, 0, false, SinkMessage.LostWriteReport.NONE);
+            endOffset,
+            position,
+            Version.ZERO,
+            SlotGroups.ALL,
+            0,
+            false,
+            SinkMessage.LostWriteReport.NONE);
   }
 
   @Override

@@ -102,6 +102,7 @@ final class InboundPipeline {
   private int nextStatementIndex;
 
   private long evaluatedOffset;
+  private boolean ackRequested;
 
   /** The last packets that were submitted to the background rate limit, and that passed it. */
   private long chargedOffset = -1;
@@ -194,6 +195,10 @@ final class InboundPipeline {
     } else {
       Supplier<SinkMessage.Ack> ack = handler.prepareAck(evaluatedOffset);
       batches.runAfterCommit(() -> channel.sendMessage(ack.get()));
+      if (ackRequested) {
+        ackRequested = false;
+        batches.runAfterCommit(channel.getLink()::flushPackets);
+      }
       batches.runAfterCommit(this::scheduleInbox);
     }
     batches.commitBatch();
@@ -374,6 +379,7 @@ final class InboundPipeline {
     handler.checkPhase(message);
     switch (message) {
       case SourceMessage.Reserve _ -> {}
+      case SourceMessage.AckRequest _ -> ackRequested = true;
       case SourceMessage.Check check -> fullsyncReceiver.evaluateCheck(check);
       case SourceMessage.Sketch sketch -> fullsyncReceiver.answerSketch(sketch);
       case SourceMessage.DivergenceRequest request ->

@@ -57,7 +57,7 @@ final class OutboundSession {
   private long drainProbeOffset;
   private long lastReceiveNanos;
   private long probeMillis = -1;
-  private boolean sinkListing;
+  private SinkMessage.@Nullable Ack lastAck;
 
   OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
     this.context = context;
@@ -87,7 +87,21 @@ final class OutboundSession {
 
   /** Returns whether the sink's last acknowledgement precedes the listing of some lost write. */
   boolean isSinkListing() {
-    return sinkListing;
+    return lastAck != null && lastAck.lostWrites().listing();
+  }
+
+  /** Returns the last acknowledgement of the started stream, or null. */
+  SinkMessage.@Nullable Ack getLastAck() {
+    return lastAck;
+  }
+
+  /** Sends the applied changes, and has them acknowledged, without waiting for any batch. */
+  void requestAck() {
+    if (phase instanceof Streaming streaming) {
+      streaming.stream.sendStream(true);
+      window.sendMessage(new SourceMessage.AckRequest());
+      window.getLink().flushPackets();
+    }
   }
 
   StreamLiveness getLiveness() {
@@ -265,6 +279,7 @@ final class OutboundSession {
     received.openStartGap(received.coverage(), start);
     long startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
     var stream = new StreamSender(context, window, sink.getRecord(), start, received);
+    stream.getGaps().preferGroups(context.state().synchronous.usedGroups());
     phase =
         new Streaming(
             stream, new Fullsync(context, window, stream, sink.getRequests()), startOffset);
@@ -301,7 +316,7 @@ final class OutboundSession {
       if (resetId != 0) {
         sink.getRecord().resetId = resetId;
       }
-      sinkListing = ack.lostWrites().listing();
+      lastAck = ack;
       sink.recordAck(ack, stream.getGaps().getCoverage());
       stream.resumeStream();
       fullsync.advanceFullsync();

@@ -23,6 +23,8 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.stream.GroupRepairs;
+import io.headwater.replication.synchronous.PendingWrites;
+import io.headwater.replication.synchronous.SynchronousGate;
 import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ForkProgress;
 import io.headwater.replication.takeover.PartitionAnswer;
@@ -56,6 +58,7 @@ final class PartitionReplicator implements LeaderListener {
   private final long replicaStartMillis;
   private final Runnable onStopped;
   private final LeaderView view;
+  private final PendingWrites synchronousWrites;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
 
   /** Each returns whether it has run; otherwise it is tried again after the next entry or tick. */
@@ -68,6 +71,7 @@ final class PartitionReplicator implements LeaderListener {
       PartitionLeader leader,
       ReplicationContext site,
       long replicaStartMillis,
+      SynchronousGate gate,
       Runnable onStopped) {
     this.replicaStartMillis = replicaStartMillis;
     this.state = PartitionMigration.loadState(leader);
@@ -89,6 +93,10 @@ final class PartitionReplicator implements LeaderListener {
     dispatcher = new PacketDispatcher(context, this::getRole);
     status = new StatusReporter(context, this::getRole, this);
     view = new LeaderView(context, this::getRole);
+    synchronousWrites =
+        gate.beginLeadership(
+            context,
+            () -> getRole() instanceof SourceRole source ? source.listConfirmations() : List.of());
     role = createRole();
     leader.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
@@ -129,6 +137,7 @@ final class PartitionReplicator implements LeaderListener {
     if (role instanceof SourceRole source) {
       source.enforceQueueBound();
     }
+    synchronousWrites.requestConfirmations();
     view.reportProgress();
   }
 
@@ -193,6 +202,7 @@ final class PartitionReplicator implements LeaderListener {
 
   void receivePacket(String remoteSite, Packet packet) {
     context.getScheduler().runTask(() -> dispatcher.receivePacket(remoteSite, packet));
+    context.getScheduler().runTask(synchronousWrites::confirmWrites);
     view.reportProgress();
   }
 
@@ -375,7 +385,19 @@ final class PartitionReplicator implements LeaderListener {
     role.runTick();
     advanceRole();
     dispatcher.runTick();
+    synchronousWrites.runTick(!isExposedToPromotion());
     view.runTick();
+  }
+
+  /**
+   * Returns whether a promotion could lose an unconfirmed write that this partition still serves.
+   */
+  private boolean isExposedToPromotion() {
+    InboundSession session = findInboundSession();
+    if (session != null && session.isStarted()) {
+      return context.getAppliedState().role() != PartitionRole.SINK || state.hasDivergence();
+    }
+    return !(role instanceof SourceRole) || !state.source.sinks.isEmpty();
   }
 
   /** Promises the epoch of {@code directive}, or raises a source to it, if it is higher. */

@@ -16,6 +16,7 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.synchronous.SynchronousGate;
 import io.headwater.replication.takeover.ForkProgress;
 import io.headwater.replication.takeover.PartitionAnswer;
 import io.headwater.replication.takeover.PromotionRequest;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedPartition implements ReplicationControl {
   private final Replica replica;
+  private final SynchronousGate gate;
   private final HeapBudget.Account packetMemory;
   private volatile @Nullable PartitionReplicator replicator;
 
@@ -65,11 +67,26 @@ public final class ReplicatedPartition implements ReplicationControl {
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(
-                      leader, replicationContext, startMillis, () -> replicator = null);
+                      leader, replicationContext, startMillis, getGate(), this::endLeadership);
               replicator = created;
               return created;
             });
+    gate =
+        new SynchronousGate(
+            replicationContext.config().get().synchronousKeys(),
+            replica,
+            ReplicationStateReader::decodeState);
     replica.startGroup(initialMembership);
+  }
+
+  private void endLeadership() {
+    replicator = null;
+    gate.endLeadership();
+  }
+
+  /** Clients' operations must pass it before they reach the replica. */
+  public SynchronousGate getGate() {
+    return gate;
   }
 
   public Replica getReplica() {
@@ -82,17 +99,19 @@ public final class ReplicatedPartition implements ReplicationControl {
     return leading == null ? null : leading.getView();
   }
 
-  /** Like {@link Replica#transferLeadership}, but a source first stores its sinks' progress. */
+  /**
+   * Like {@link Replica#transferLeadership}, but a source first awaits and stores its sinks'
+   * progress.
+   */
   public void transferLeadership(int nodeId) {
-    replica
-        .getScheduler()
-        .execute(
-            () -> {
-              if (replicator != null) {
-                replicator.prepareLeadershipTransfer();
-              }
-            });
-    replica.transferLeadership(nodeId);
+    Runnable transfer =
+        () -> {
+          if (replicator != null) {
+            replicator.prepareLeadershipTransfer();
+          }
+          replica.transferLeadership(nodeId);
+        };
+    replica.getScheduler().execute(() -> gate.drainWrites(transfer));
   }
 
   /**

@@ -82,9 +82,14 @@ final class SinkLag {
 
   /** Returns the age of the oldest mark that the sink's stream has not reached, or 0. */
   long getStreamDelayMillis() {
+    return getDelayMillis(record.streamPosition);
+  }
+
+  /** Returns the age of the oldest mark after {@code position}, or 0. */
+  long getDelayMillis(Version position) {
     long delayMillis = 0;
     for (TimeMark mark : marks.reversed()) {
-      if (!mark.position.isAfter(record.streamPosition)) {
+      if (!mark.position.isAfter(position)) {
         break;
       }
       delayMillis = TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - mark.time.nanos());

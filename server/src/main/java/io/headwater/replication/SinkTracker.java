@@ -85,6 +85,7 @@ final class SinkTracker {
   private final LostWriteReceiver lostWriteReceiver;
   private final SinkLag lag;
   private final SinkBacklog backlog;
+  private final SinkConfirmations confirmations;
 
   private Contact contact = new Idle();
   private Answer answer = new Awaited();
@@ -102,6 +103,7 @@ final class SinkTracker {
     this.requests = new FullsyncRequests(context, record, link);
     this.lag = new SinkLag(context, record);
     this.backlog = new SinkBacklog(context, name, record, this::getStream);
+    this.confirmations = new SinkConfirmations(context, this, link);
     this.nextOpenNanos = context.getNanoTime();
     this.lastConnectedNanos = nextOpenNanos;
     this.continuity = new SessionContinuity(context);
@@ -136,6 +138,10 @@ final class SinkTracker {
 
   SinkBacklog getBacklog() {
     return backlog;
+  }
+
+  SinkConfirmations getConfirmations() {
+    return confirmations;
   }
 
   FullsyncRequests getRequests() {
@@ -453,7 +459,7 @@ final class SinkTracker {
     return contact instanceof InSession(OutboundSession session) ? session.getStream() : null;
   }
 
-  private @Nullable OutboundSession findSession() {
+  @Nullable OutboundSession findSession() {
     return contact instanceof InSession(OutboundSession session) ? session : null;
   }
 

@@ -153,6 +153,10 @@ final class SourceRole implements SiteRole {
     return sink;
   }
 
+  List<SinkConfirmations> listConfirmations() {
+    return sinks.values().stream().map(SinkTracker::getConfirmations).toList();
+  }
+
   List<ReplicationStatus.Sink> getSinkStatuses() {
     return sinks.values().stream().map(SinkTracker::getStatus).toList();
   }

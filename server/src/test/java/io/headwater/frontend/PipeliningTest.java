@@ -131,6 +131,22 @@ class PipeliningTest {
         .containsExactly("-ERR disk full: the write was refused", ":0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NO_REPLICAS, SET {a}1 x, SET {a}2 x, +OK",
+    "UNCONFIRMED_READ, GET {a}1, GET {a}2, $-1"
+  })
+  void failsOnlyTheCommandOfASynchronousKey(
+      Failure failure, String first, String second, String secondReply) throws IOException {
+    sendAndTake(first, second).operation().onFailure(failure);
+    Submission isolated = service.takeSubmission();
+    service.holding = false;
+    isolated.operation().onFailure(failure);
+
+    assertThat(client.readReply().toString()).startsWith("-NOREPLICAS");
+    assertThat(client.readReplies(1)).containsExactly(secondReply);
+  }
+
   @Test
   void keepsTheOrderOfEachKeyUnderRandomRefusals() throws IOException {
     Random random = new Random(7);

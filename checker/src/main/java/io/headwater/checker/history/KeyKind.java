@@ -24,6 +24,13 @@ public enum KeyKind {
 
   public static final int ACCOUNT_COUNT = 4;
 
+  /** Precedes the run's identifier in the keys that local sites treat as synchronous. */
+  public static final String SYNCHRONOUS_PREFIX = "synchronous-";
+
+  public static boolean isSynchronous(String key) {
+    return key.startsWith(SYNCHRONOUS_PREFIX);
+  }
+
   public static KeyKind parseKind(String key) {
     return valueOf(
         key.substring(key.indexOf(':') + 1, key.lastIndexOf(':')).toUpperCase(Locale.ROOT));

@@ -15,13 +15,17 @@ import java.util.stream.IntStream;
  * replaced after a fixed number of writes, which bounds lists and preserves its last write for
  * later reads. Warm registers are read often at every site for the whole run. Cold registers keep a
  * lost write or a missed delete visible for a long time. Cold banks are written so rarely that a
- * takeover changes only some of their accounts.
+ * takeover changes only some of their accounts. Synchronous keys, if the sites have them, are a
+ * fifth population.
  */
 final class KeySelector {
   private static final int CONTENDED_KEY_COUNT = 13;
   private static final int WRITES_PER_CONTENDED_KEY = 40;
   private static final int WARM_KEY_COUNT = 64;
   private static final int COLD_KEY_COUNT = 3000;
+  private static final int SYNCHRONOUS_KEY_COUNT = 100;
+  private static final List<KeyKind> SYNCHRONOUS_KINDS =
+      List.of(KeyKind.REGISTER, KeyKind.REGISTER, KeyKind.COUNTER, KeyKind.HASH, KeyKind.PAIR);
   private static final int COLD_BANK_COUNT = 150;
   private static final int WRITES_PER_COLD_BANK = 30;
 
@@ -31,6 +35,7 @@ final class KeySelector {
   private static final List<KeyKind> KINDS = List.of(KeyKind.values());
 
   private final String runId;
+  private final boolean synchronousKeys;
   private final SplittableRandom random;
   private final int[] writeCounts = new int[CONTENDED_KEY_COUNT];
   private final Set<String> writtenKeys = new LinkedHashSet<>();
@@ -40,7 +45,8 @@ final class KeySelector {
   /** While this is not empty, nearly all operations go to its keys. */
   private List<String> hotPartitionKeys = List.of();
 
-  KeySelector(String runId, SplittableRandom random) {
+  KeySelector(String runId, boolean synchronousKeys, SplittableRandom random) {
+    this.synchronousKeys = synchronousKeys;
     this.runId = runId;
     this.random = random;
   }
@@ -49,12 +55,13 @@ final class KeySelector {
     String key =
         !hotPartitionKeys.isEmpty() && random.nextInt(10) > 0
             ? hotPartitionKeys.get(random.nextInt(hotPartitionKeys.size()))
-            : switch (random.nextInt(9)) {
+            : switch (random.nextInt(synchronousKeys ? 10 : 9)) {
               case 0, 1 ->
                   KeyKind.REGISTER.formatKey(runId, "warm" + random.nextInt(WARM_KEY_COUNT));
               case 2, 3 ->
                   KeyKind.REGISTER.formatKey(runId, "cold" + random.nextInt(COLD_KEY_COUNT));
               case 4 -> selectColdBank(write);
+              case 9 -> selectSynchronousKey();
               default -> selectContendedKey(write);
             };
     if (write) {
@@ -85,6 +92,13 @@ final class KeySelector {
 
   List<String> listWrittenKeys() {
     return new ArrayList<>(writtenKeys);
+  }
+
+  private String selectSynchronousKey() {
+    int index = random.nextInt(SYNCHRONOUS_KEY_COUNT);
+    return SYNCHRONOUS_KINDS
+        .get(index % SYNCHRONOUS_KINDS.size())
+        .formatKey(KeyKind.SYNCHRONOUS_PREFIX + runId, Integer.toString(index));
   }
 
   private String selectColdBank(boolean write) {

@@ -1,6 +1,7 @@
 package io.headwater.checker.load;
 
 import io.headwater.checker.history.Event;
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Recorder;
 import io.headwater.client.ClusterClient;
@@ -41,13 +42,17 @@ public final class Workload implements AutoCloseable {
   /**
    * Starts {@code rate} operations per second at each of {@code sites}, on keys that no other run
    * uses.
+   *
+   * @param synchronousKeys whether the sites have {@link KeyKind#SYNCHRONOUS_PREFIX} among their
+   *     synchronous prefixes
    */
-  public Workload(List<Site> sites, Recorder recorder, long seed, int rate) {
+  public Workload(
+      List<Site> sites, Recorder recorder, long seed, int rate, boolean synchronousKeys) {
     this.recorder = recorder;
     this.rate = rate;
     runId = "check" + Long.toString(recorder.getTimeMicros(), Character.MAX_RADIX);
     var random = new SplittableRandom(seed);
-    keys = new KeySelector(runId, random.split());
+    keys = new KeySelector(runId, synchronousKeys, random.split());
     sites.forEach(
         site -> loads.put(site, new SiteLoad(site, recorder, keys, random.split(), eventLoop)));
     ticker =
@@ -57,7 +62,8 @@ public final class Workload implements AutoCloseable {
 
   /** Returns whether {@code key} belongs to this run rather than to another client. */
   public boolean ownsKey(String key) {
-    return key.startsWith(runId + ":");
+    return key.startsWith(
+        runId + ":", KeyKind.isSynchronous(key) ? KeyKind.SYNCHRONOUS_PREFIX.length() : 0);
   }
 
   /** Starts or ends a period in which nearly all operations are transactions in one partition. */

@@ -40,6 +40,7 @@ public record CheckReport(
           new NoRefusalWithoutForce(),
           new ReadYourWrites(),
           new PromotionKeepsShownWrites(),
+          new SynchronousWritesSurvive(),
           new LossWithinReportedWindow(),
           new NothingInventedOrReordered(),
           new AtomicTransactions(),

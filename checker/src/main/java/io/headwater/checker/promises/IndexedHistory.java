@@ -1,5 +1,6 @@
 package io.headwater.checker.promises;
 
+import io.headwater.checker.history.Event;
 import io.headwater.checker.history.History;
 import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
@@ -35,6 +36,11 @@ record IndexedHistory(
   /** Returns the keys whose state identifies their last write, which a bank's does not. */
   List<KeyHistory> listOrderedKeys() {
     return keys.stream().filter(key -> key.getKind() != KeyKind.BANK).toList();
+  }
+
+  boolean isUnforced(Event.SourceChange promotion) {
+    return history.listEvents(Event.ForcedPromotion.class).stream()
+        .noneMatch(forced -> forced.startMicros() == promotion.startMicros());
   }
 
   long getClockToleranceMicros() {

@@ -14,9 +14,7 @@ final class PromotionKeepsShownWrites implements Checker {
   public void checkHistory(IndexedHistory history, Findings findings) {
     List<Event.SourceChange> promotions = history.timeline().getPromotions();
     for (int segment = 0; segment < promotions.size(); segment++) {
-      Event.SourceChange promotion = promotions.get(segment);
-      if (history.history().listEvents(Event.ForcedPromotion.class).stream()
-          .noneMatch(forced -> forced.startMicros() == promotion.startMicros())) {
+      if (history.isUnforced(promotions.get(segment))) {
         for (KeyHistory key : history.listOrderedKeys()) {
           checkKey(history.timeline(), key, segment, findings);
         }

@@ -1,6 +1,7 @@
 package io.headwater.checker.promises;
 
 import io.headwater.checker.history.Event;
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
 import io.headwater.checker.history.Operation.Action;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Map;
 
 /**
  * During a cut the source acknowledges writes, and no key's writes fail for longer than an election
- * explains.
+ * explains. Synchronous keys need a sink, so they count only if the cut spares the source.
  */
 final class SourceAvailability implements Checker {
   private static final long MAX_FAILURE_MICROS = 5_000_000;
@@ -25,6 +26,8 @@ final class SourceAvailability implements Checker {
                   write ->
                       write.action() != Action.READ
                           && write.site().equals(cut.source())
+                          && !(KeyKind.isSynchronous(write.key())
+                              && cut.site().equals(cut.source()))
                           && write.startMicros() > cut.startMicros()
                           && write.startMicros() < cut.endMicros()
                           && !write.error().startsWith("MOVED")

@@ -9,8 +9,10 @@ import static io.headwater.checker.promises.HistoryBuilder.toMicros;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.checker.history.Event;
+import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Each history is accepted up to its last events, which break one promise. */
@@ -459,5 +461,29 @@ final class CheckersTest {
         .addOperation("b", 60, 61, INCREMENT, "", "", "3")
         .addRead("b", 70, "1")
         .assertRejected(new Durability(), "misses the acknowledged");
+  }
+
+  @Test
+  void findsALostWriteOfASynchronousKey() {
+    var checker = new SynchronousWritesSurvive();
+    Supplier<HistoryBuilder> firstWrite =
+        () ->
+            new HistoryBuilder(KeyKind.SYNCHRONOUS_PREFIX + "run", "register").addSet("a", 1, "x");
+    firstWrite
+        .get()
+        .addSet("a", 10, "y")
+        .addPromotion(30, 0)
+        .addRead("b", 50, "y")
+        .assertAccepted(checker)
+        .addRead("b", 40, "x")
+        .assertRejected(checker, "misses the acknowledged");
+    firstWrite
+        .get()
+        .addOperation("a", 10, 11, Operation.Action.SET, "y", "", null)
+        .addPromotion(30, 0)
+        .addRead("b", 40, "x")
+        .assertAccepted(checker)
+        .addRead("a", 45, "y")
+        .assertRejected(checker, "older than the former source's");
   }
 }

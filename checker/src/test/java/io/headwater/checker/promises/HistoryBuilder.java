@@ -21,7 +21,11 @@ final class HistoryBuilder {
   private final List<Event> events = new ArrayList<>(List.of(header));
 
   HistoryBuilder(String kind) {
-    key = "run:" + kind + ":0";
+    this("run", kind);
+  }
+
+  HistoryBuilder(String runId, String kind) {
+    key = runId + ":" + kind + ":0";
   }
 
   static long toMicros(long millis) {

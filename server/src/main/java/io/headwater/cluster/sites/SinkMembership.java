@@ -77,10 +77,15 @@ public final class SinkMembership {
   /**
    * Removes the site {@code name}, and returns the sinks once a majority has stored that.
    *
-   * @param force whether to wait for no majority
+   * @param force whether to wait for no majority, and for no other copy of the synchronous keys
    */
   public CompletableFuture<List<String>> removeSink(String name, boolean force) {
     return pollDocument(document -> force || permitsRemoval(document, name))
+        .thenCompose(
+            document ->
+                force || !permitsRemoval(document, name)
+                    ? CompletableFuture.completedFuture(document)
+                    : new SynchronousRemoval(context, name).awaitOtherCopy(document))
         .thenCompose(
             _ -> context.metadata().updateDocument(current -> removeSite(current, name, force)))
         .thenCompose(_ -> pollDocument(document -> force || !isRemovalPending(document, name)))

@@ -134,12 +134,14 @@ public final class Dispatcher implements ConnectionLoop {
   }
 
   /** Records a task that ran. Tasks without keys are scans, which would distort the read p99. */
-  void recordExecution(TaskRouter.Listener listener, RoutedTask routed) {
+  void recordExecution(
+      TaskRouter.Listener listener, RoutedTask routed, @Nullable Long awaitingSinksNanos) {
     if (!routed.task.getKeys().isEmpty()) {
       boolean write = routed.task.isWrite();
+      long endNanos = awaitingSinksNanos == null ? turnNanos : awaitingSinksNanos;
       node.metrics().addCount(write ? Counter.WRITES : Counter.READS, 1);
       (write ? writeLatencies : readLatencies)
-          .recordValue(Math.max(0, turnNanos - routed.request.getReceivedNanos()) / 1000);
+          .recordValue(Math.max(0, endNanos - routed.request.getReceivedNanos()) / 1000);
       listener.onTaskExecuted(routed.request, routed.task, turnNanos);
     }
   }

@@ -49,6 +49,14 @@ public record NodeServices(
           "ERR unknown outcome: the source did not answer, and the write may or may not take effect";
       case UNREPLICATED ->
           "ERR unknown outcome: the source answered, but its changes did not arrive, and the write may or may not take effect";
+      case NO_REPLICAS ->
+          "NOREPLICAS The write did not take effect: its key is synchronous, and too few sinks are connected";
+      case REPLICAS_CATCHING_UP ->
+          "NOREPLICAS The write did not take effect: its key is synchronous, and too few sinks are current";
+      case UNCONFIRMED_READ ->
+          "NOREPLICAS Too few sinks have confirmed the last write of a synchronous key";
+      case UNCONFIRMED_WRITE ->
+          "ERR unknown outcome: too few sinks have confirmed the write, and it may or may not take effect";
       case DIVERGED -> QuarantinedKeyException.ERROR;
       case DISK_FULL -> "ERR disk full: the write was refused";
       case TOO_LARGE ->

@@ -48,6 +48,12 @@ public final class RequestBatch implements Operation, TaskBatch {
   /** After a success, the position that includes the changes; null on the read path. */
   @Nullable Version position;
 
+  /**
+   * When the batch began to wait for a sink, or null. That wait says nothing about this node's
+   * load.
+   */
+  @Nullable Long awaitingSinksNanos;
+
   /** Set by the event loop when it has received the outcome. */
   boolean finished;
 
@@ -212,6 +218,12 @@ public final class RequestBatch implements Operation, TaskBatch {
     Dispatcher dispatcher = queue.dispatcher;
     dispatcher.execute(
         () -> dispatcher.recordProgress(this, dispatcher.node.clock().getNanoTime()));
+  }
+
+  @Override
+  public void onAwaitingSinks() {
+    awaitingSinksNanos = queue.dispatcher.node.clock().getNanoTime();
+    onDeferred();
   }
 
   @Override

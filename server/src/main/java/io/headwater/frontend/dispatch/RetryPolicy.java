@@ -26,7 +26,9 @@ public enum RetryPolicy {
    */
   ISOLATE_WRITES,
   /** Like {@link #ISOLATE_WRITES}, for a failure that one key of any task can cause. */
-  ISOLATE_TASKS;
+  ISOLATE_TASKS,
+  /** Like {@link #ISOLATE_TASKS}, but a read fails too. */
+  ISOLATE_AND_FAIL_TASKS;
 
   static RetryPolicy selectPolicy(Failure failure, ClientLimits limits) {
     return switch (failure) {
@@ -36,32 +38,36 @@ public enum RetryPolicy {
           OVERLOADED,
           SOURCE_UNAVAILABLE,
           SINK_BEHIND,
-          SLOT_REPAIRING ->
+          SLOT_REPAIRING,
+          REPLICAS_CATCHING_UP ->
           RETRY;
       case LOADING -> RETRY_AT_LEADER;
       case AWAITING_SINKS -> RETRY_LONGER;
       case READ_ONLY -> limits.forwardWrites() ? FORWARD : FAIL_WRITES;
       case DIVERGED -> ISOLATE_TASKS;
-      case DISK_FULL -> ISOLATE_WRITES;
+      case UNCONFIRMED_READ -> ISOLATE_AND_FAIL_TASKS;
+      case DISK_FULL, NO_REPLICAS -> ISOLATE_WRITES;
       case TOO_LARGE,
           SOURCE_UNREACHABLE,
           SINK_FAR_BEHIND,
           UNKNOWN_OUTCOME,
           UNANSWERED,
-          UNREPLICATED ->
+          UNREPLICATED,
+          UNCONFIRMED_WRITE ->
           FAIL_WRITES;
     };
   }
 
   /** Returns whether {@code task} gets the error at once. */
   boolean failsTask(Task task) {
-    return (this == FAIL_WRITES || this == ISOLATE_WRITES || this == ISOLATE_TASKS)
-        && task.isWrite();
+    return this == ISOLATE_AND_FAIL_TASKS
+        || ((this == FAIL_WRITES || this == ISOLATE_WRITES || this == ISOLATE_TASKS)
+            && task.isWrite());
   }
 
   /** Returns whether each of {@code tasks} runs again in a batch of its own. */
   boolean isolatesTasks(List<RoutedTask> tasks) {
-    return this == ISOLATE_TASKS
+    return (this == ISOLATE_TASKS || this == ISOLATE_AND_FAIL_TASKS)
         ? tasks.size() > 1
         : this == ISOLATE_WRITES
             && tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1;
@@ -77,7 +83,7 @@ public enum RetryPolicy {
   /** Returns what a task reports that was repeated after {@code failure} until its timeout. */
   Failure getTimeoutFailure(Failure failure) {
     return switch (this) {
-      case RETRY, RETRY_AT_LEADER, RETRY_LONGER -> failure;
+      case RETRY, RETRY_AT_LEADER, RETRY_LONGER, ISOLATE_AND_FAIL_TASKS -> failure;
       case FORWARD -> Failure.SOURCE_UNAVAILABLE;
       case FAIL_WRITES, ISOLATE_WRITES, ISOLATE_TASKS -> Failure.UNAVAILABLE;
     };

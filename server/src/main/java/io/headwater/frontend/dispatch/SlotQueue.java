@@ -317,7 +317,7 @@ final class SlotQueue {
       RoutedTask routed = batch.tasks.get(index);
       if (index < batch.executedCount) {
         dispatcher.slotTraffic.recordRequest(slot, routed.request);
-        dispatcher.recordExecution(router.listener, routed);
+        dispatcher.recordExecution(router.listener, routed, batch.awaitingSinksNanos);
         routed.completionHandler.run();
       } else {
         scheduleRetry(routed, null);

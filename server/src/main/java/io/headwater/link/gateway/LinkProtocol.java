@@ -42,7 +42,11 @@ final class LinkProtocol {
   private static final int FORMAT_VERSION = 6;
 
   /** The first message of a connection. */
-  record Handshake(ClusterVersionRange clusterVersions, String senderSite, String gatewaySite, int partitionCount) {
+  record Handshake(
+      ClusterVersionRange clusterVersions,
+      String senderSite,
+      String gatewaySite,
+      int partitionCount) {
     byte[] encode() {
       return clusterVersions
           .writeTo(new ByteWriter().writeInt(MAGIC).writeByte(FORMAT_VERSION))
@@ -58,7 +62,11 @@ final class LinkProtocol {
         throw new MalformedDataException("this is a link_address; expected a link handshake");
       }
       reader.readFormatVersion("link handshake", FORMAT_VERSION);
-      return new Handshake(ClusterVersionRange.readFrom(reader), reader.readString(), reader.readString(), reader.readVarintAsInt());
+      return new Handshake(
+          ClusterVersionRange.readFrom(reader),
+          reader.readString(),
+          reader.readString(),
+          reader.readVarintAsInt());
     }
   }
 

@@ -115,7 +115,9 @@ final class OutboundConnection implements Network.Listener {
     connection = node.network().connect(address, node.ioScheduler(), this);
     LinkConfig config = node.config();
     String siteName = site.name();
-    handshake = new LinkProtocol.Handshake(node.clusterVersions().get(), config.siteName(), siteName, config.partitionCount());
+    handshake =
+        new LinkProtocol.Handshake(
+            node.clusterVersions().get(), config.siteName(), siteName, config.partitionCount());
     connection.send(handshake.encode());
   }
 

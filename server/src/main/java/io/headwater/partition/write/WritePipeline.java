@@ -230,7 +230,8 @@ public final class WritePipeline {
         failure = keyspace.checkLimits();
         if (failure == null) {
           byteCount = keyspace.countBytes();
-          failure = byteCount > MAX_OPERATION_ENTRY_BYTES ? Failure.TOO_LARGE : null;
+          failure =
+              byteCount > MAX_OPERATION_ENTRY_BYTES ? Failure.TOO_LARGE : operation.findRefusal();
         }
       } catch (TimeSliceException _) {
         largeOperations.deferSlowOperation(waitingOperations.remove());

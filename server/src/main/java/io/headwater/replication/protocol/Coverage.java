@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import java.util.Collections;
 import java.util.Iterator;
@@ -93,6 +94,25 @@ public final class Coverage {
   /** Returns the position through which every leaf is complete, given {@code streamPosition}. */
   public Version getCompletePosition(Version streamPosition) {
     return Version.min(Collections.min(runs.values()), streamPosition);
+  }
+
+  /**
+   * Returns the mask of the slot groups in which some leaf is not complete through {@code
+   * streamPosition}.
+   */
+  public long getGapGroups(Version streamPosition) {
+    long groups = SlotGroups.NONE;
+    int end = Key.LEAF_COUNT;
+    int leavesPerGroup = Key.LEAF_COUNT / Key.SLOT_GROUP_COUNT;
+    for (Map.Entry<Integer, Version> run : runs.descendingMap().entrySet()) {
+      if (streamPosition.isAfter(run.getValue())) {
+        for (int group = run.getKey() / leavesPerGroup; group * leavesPerGroup < end; group++) {
+          groups |= SlotGroups.createMask(group);
+        }
+      }
+      end = run.getKey();
+    }
+    return groups;
   }
 
   /** Returns the first of the leaves that are furthest behind. */

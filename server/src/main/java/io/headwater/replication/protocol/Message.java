@@ -42,7 +42,8 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
     COPY_REFUSAL,
     UNKNOWN_POSITION,
     DIVERGENCE_REQUEST,
-    DIVERGENCE_REPLY
+    DIVERGENCE_REPLY,
+    ACK_REQUEST
   }
 
   void writeTo(ByteWriter writer);
@@ -74,6 +75,7 @@ public sealed interface Message permits SourceMessage, SinkMessage, Probe {
               reader.readBitSet(),
               Version.readFrom(reader));
       case RESERVE -> new SourceMessage.Reserve(reader.readVarintAsInt());
+      case ACK_REQUEST -> new SourceMessage.AckRequest();
       case COPY_REQUEST -> SinkMessage.CopyRequest.readFrom(reader);
       case COPY_REFUSAL -> new SourceMessage.CopyRefusal(reader.readString());
       case PROBE -> Probe.readFrom(reader);

@@ -3,6 +3,7 @@ package io.headwater.replication.protocol;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +145,8 @@ public sealed interface SinkMessage extends Message {
   /**
    * Confirms the packets below {@code offset}.
    *
+   * @param gapGroups the slot groups that are not published through {@code position}; encoded only
+   *     if {@code completePosition} is lower
    * @param probeMillis the sink's monotonic time, which comes back in a {@code Mark}
    * @param learner whether the sink serves no reads and has no vote. It and {@code lostWrites} are
    *     encoded only if one of them is set.
@@ -152,6 +155,7 @@ public sealed interface SinkMessage extends Message {
       long offset,
       Version position,
       Version completePosition,
+      long gapGroups,
       long probeMillis,
       boolean learner,
       LostWriteReport lostWrites)
@@ -160,12 +164,14 @@ public sealed interface SinkMessage extends Message {
       long offset = reader.readVarint();
       Version position = Version.readFrom(reader);
       Version completePosition = reader.readBoolean() ? Version.readFrom(reader) : position;
+      long gapGroups = completePosition.equals(position) ? SlotGroups.NONE : reader.readLong();
       long probeMillis = reader.readVarint();
       boolean extended = reader.getRemaining() > 0;
       return new Ack(
           offset,
           position,
           completePosition,
+          gapGroups,
           probeMillis,
           extended && reader.readBoolean(),
           extended ? LostWriteReport.readFrom(reader) : LostWriteReport.NONE);
@@ -174,10 +180,12 @@ public sealed interface SinkMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       position.writeTo(writer.writeEnum(Type.ACK).writeVarint(offset));
-      writer
-          .writeNullable(
-              completePosition.equals(position) ? null : completePosition, Version::writeTo)
-          .writeVarint(probeMillis);
+      writer.writeNullable(
+          completePosition.equals(position) ? null : completePosition, Version::writeTo);
+      if (!completePosition.equals(position)) {
+        writer.writeLong(gapGroups);
+      }
+      writer.writeVarint(probeMillis);
       if (learner || !lostWrites.equals(LostWriteReport.NONE)) {
         lostWrites.writeTo(writer.writeBoolean(learner));
       }

@@ -291,6 +291,17 @@ public sealed interface SourceMessage extends Message {
     }
   }
 
+  /**
+   * A client waits for the acknowledgement of the preceding packets, so that must not wait for a
+   * batch.
+   */
+  record AckRequest() implements SourceMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(Type.ACK_REQUEST);
+    }
+  }
+
   /** Answers a {@link SinkMessage.CopyRequest} for a state that the donor does not have. */
   record CopyRefusal(String cause) implements SourceMessage {
     @Override

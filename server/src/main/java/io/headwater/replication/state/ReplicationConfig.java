@@ -1,6 +1,7 @@
 package io.headwater.replication.state;
 
 import io.headwater.config.CatchUp;
+import io.headwater.keyspace.SynchronousKeys;
 import java.time.Duration;
 
 /**
@@ -18,4 +19,5 @@ public record ReplicationConfig(
     long tombstoneMaxBytes,
     Duration fullsyncInterval,
     CatchUp catchUp,
-    long heapShareBytes) {}
+    long heapShareBytes,
+    SynchronousKeys synchronousKeys) {}

@@ -58,6 +58,8 @@ public final class ReplicationState {
   public Incidents incidents = new Incidents();
   public final TakeoverState takeover = new TakeoverState();
 
+  public SynchronousState synchronous = SynchronousState.UNUSED;
+
   /** It is encoded last, because a log entry omits the unchanged end of the encoding. */
   public History history = History.EMPTY;
 
@@ -100,6 +102,7 @@ public final class ReplicationState {
     state.sink.readFrom(reader);
     state.incidents = Incidents.readFrom(reader, FORMAT_VERSION);
     state.takeover.readFrom(reader);
+    state.synchronous = SynchronousState.readFrom(reader);
     state.history = History.readFrom(reader);
     return state;
   }
@@ -128,6 +131,7 @@ public final class ReplicationState {
     sink.writeTo(writer);
     incidents.writeTo(writer);
     takeover.writeTo(writer);
+    synchronous.writeTo(writer);
     return writer.writeBytes(historyBytes).toByteArray();
   }
 

@@ -3,6 +3,7 @@ package io.headwater.replication.stream;
 import io.headwater.partition.log.Change;
 import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
+import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.Coverage;
 import java.util.Arrays;
@@ -72,6 +73,7 @@ public final class GapTracker {
   private BitSet withheldChanges = new BitSet();
 
   private final SequencedSet<Integer> priorityGroups = new LinkedHashSet<>();
+  private long preferredGroups;
   private Version skippedThrough;
 
   public GapTracker(Coverage coverage, Version start, long heapShareBytes) {
@@ -143,10 +145,24 @@ public final class GapTracker {
     return findPriorityGroup() == slotGroup || !isWaiting(slotGroup);
   }
 
-  /** Returns the waiting group that was prioritized first, or -1. */
+  /**
+   * Makes fullsync repair the mask {@code groups} before the others, but after the prioritized
+   * ones.
+   */
+  public void preferGroups(long groups) {
+    // A preference for every group would only replace the order that starts with the oldest gap.
+    preferredGroups = groups == SlotGroups.ALL ? SlotGroups.NONE : groups;
+  }
+
+  /** Returns the waiting group that was prioritized first, or else a preferred one, or -1. */
   public int findPriorityGroup() {
     priorityGroups.removeIf(group -> !isWaiting(group));
-    return priorityGroups.isEmpty() ? -1 : priorityGroups.getFirst();
+    return priorityGroups.isEmpty()
+        ? Arrays.stream(SlotGroups.listGroups(preferredGroups))
+            .filter(this::isWaiting)
+            .findFirst()
+            .orElse(-1)
+        : priorityGroups.getFirst();
   }
 
   public ActiveRange activateRange(LeafRange leaves, Version completePosition, RangePhase phase) {

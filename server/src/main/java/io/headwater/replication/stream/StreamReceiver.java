@@ -63,6 +63,7 @@ public final class StreamReceiver {
   public Supplier<SinkMessage.Ack> prepareAck(long endOffset) {
     Version position = context.getPendingState().getState().position();
     Version completePosition = state.coverage.getCompletePosition(position);
+    long gapGroups = state.coverage.getGapGroups(position);
     boolean learner = state.learner || state.sink.joining;
     var lostWrites =
         new SinkMessage.LostWriteReport(
@@ -76,6 +77,7 @@ public final class StreamReceiver {
             endOffset,
             position,
             completePosition,
+            gapGroups,
             TimeUnit.NANOSECONDS.toMillis(context.getNanoTime() - openNanos),
             learner,
             lostWrites);

@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** The routes and references in the frames of a relay connection. */
 class LinkFramesTest {
-  private static final LinkProtocol.Handshake HANDSHAKE = new LinkProtocol.Handshake(SUPPORTED, "a", "b", 4);
+  private static final LinkProtocol.Handshake HANDSHAKE =
+      new LinkProtocol.Handshake(SUPPORTED, "a", "b", 4);
 
   @AutoClose private final LinkFrameEncoder encoder = new LinkFrameEncoder(HANDSHAKE);
   @AutoClose private final LinkFrameDecoder decoder = new LinkFrameDecoder(HANDSHAKE, true);

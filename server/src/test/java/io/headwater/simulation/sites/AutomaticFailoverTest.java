@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.config.FailoverConfig;
 import io.headwater.keyspace.Failure;
+import io.headwater.link.LinkConfig.Routing;
 import io.headwater.record.Epochs;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.sites.TimelyFailover.Outage;
@@ -23,6 +24,7 @@ final class AutomaticFailoverTest {
       new FailoverConfig(true, Duration.ofSeconds(10), Duration.ofSeconds(20));
 
   private ScriptedSites sites;
+  private Routing routing = Routing.DEFAULT;
 
   @ParameterizedTest
   @EnumSource
@@ -74,6 +76,7 @@ final class AutomaticFailoverTest {
 
   @Test
   void sinkThatIsCutOffAloneStopsNoWriteAndFencesNobody() {
+    routing = Deployment.NO_ROUTING;
     startSites(1, 3);
     sites.deployment.cutLink(sites.siteA, sites.siteB);
 
@@ -261,6 +264,7 @@ final class AutomaticFailoverTest {
     sites =
         new ScriptedSites(
             1, RunParameters.createDefault(nodeCount, 2, 12).withSiteCount(siteCount));
+    sites.deployment.routing = routing;
     sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
     sites.deployment.operator.endedCommands.enabled = true;
     sites.startNodes();

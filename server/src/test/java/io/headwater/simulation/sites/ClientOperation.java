@@ -1,5 +1,7 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.replication.synchronous.ObservedKeyspaces.unwrapKeyspace;
+
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -138,7 +140,7 @@ final class ClientOperation implements Operation {
   }
 
   boolean isRefused() {
-    return failure != null && failure != Failure.UNKNOWN_OUTCOME;
+    return failure != null && !failure.isOutcomeUnknown();
   }
 
   @Override
@@ -157,10 +159,10 @@ final class ClientOperation implements Operation {
     timeMillis = keyspace.getTimeMillis();
     readUnappliedEntry =
         UnappliedReads.readsUnappliedEntry(
-            keyspace,
+            unwrapKeyspace(keyspace),
             partitionLog.state.getUnpublishedGroups()
                 & SlotGroups.createMask(keys.getFirst().key.getSlotGroup()));
-    entryIndex = UnappliedWrites.trackEntryIndex(keyspace);
+    entryIndex = UnappliedWrites.trackEntryIndex(unwrapKeyspace(keyspace));
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
     Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));

@@ -150,12 +150,14 @@ final class Clients {
     int partition = random.nextInt(deployment.parameters.partitionCount());
     for (Site site : deployment.sites) {
       if (history.getLog(site, partition).role == PartitionRole.SOURCE || random.nextInt(32) == 0) {
-        availability.checkAttempt(history.getLog(site, partition));
         SiteNode node =
             random.nextInt(16) == 0
                 ? site.pickActiveNode(random)
                 : site.findLeader(partition, random);
         KeyHistory key = pickKey(partition);
+        if (!history.synchronousWrites.mayRefuseWrite(key)) {
+          availability.checkAttempt(history.getLog(site, partition));
+        }
         Kind kind =
             RunParameters.pickElement(random, key.bank == null ? WRITE_KINDS : ACCOUNT_WRITE_KINDS);
         if (node == null) {
@@ -193,6 +195,7 @@ final class Clients {
       return;
     }
     operation.completedNanos = deployment.simulator.getNanoTime();
+    history.synchronousWrites.checkFailure(operation);
     if (operation.failure == Failure.DIVERGED) {
       deployment.log.countEvent("diverged keys refused");
       NoRefusalWithoutForce.checkRefusal(history, operation.partitionLog, operation);
@@ -210,6 +213,7 @@ final class Clients {
     history.durability.checkResult(operation, operation.completedNanos);
     if (operation.succeeded) {
       history.transactions.checkRead(operation);
+      history.synchronousWrites.recordResult(operation);
       deployment.log.countEvent(operation.kind == Kind.READ ? "reads" : "writes");
       if (operation.kind != Kind.READ) {
         availability.recordSuccess(operation.partitionLog);

@@ -25,6 +25,7 @@ final class CommitHistory {
   final AtomicTransactions transactions = new AtomicTransactions(this);
   final SafeLostWriteRecovery lostWrites = new SafeLostWriteRecovery(this);
   final NoSilentLoss silentLoss = new NoSilentLoss(this);
+  final SynchronousWritesSurvive synchronousWrites = new SynchronousWritesSurvive(this);
   final MajoritySourceWins promotions = new MajoritySourceWins(this);
   final ExclusiveWriters writers = new ExclusiveWriters(this);
 
@@ -178,6 +179,7 @@ final class CommitHistory {
   void recordFork(PartitionHistory partition, EpochHistory epoch) {
     log.countEvent("forks");
     PromotionKeepsShownWrites.checkFork(this, partition, epoch);
+    synchronousWrites.checkFork(partition, epoch);
     // An emptied site that becomes the source without an admission cannot know what it has served.
     // A majority of intact voters has all of that.
     Site site = epoch.source.site;

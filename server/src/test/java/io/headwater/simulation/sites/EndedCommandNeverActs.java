@@ -104,6 +104,12 @@ final class EndedCommandNeverActs {
   /** Set by runs in which {@link Operator} submits all such commands. */
   boolean enabled;
 
+  /**
+   * Set by runs with synchronous keys, in which {@code sink remove} pauses its sink, and resumes it
+   * on a refusal.
+   */
+  boolean removalPauses;
+
   private final RunLog log;
   private final List<Command> commands = new ArrayList<>();
   private final Map<Long, SiteMetadata> documentsBySiteId = new HashMap<>();
@@ -250,7 +256,7 @@ final class EndedCommandNeverActs {
     boolean actsRemotely = action == Action.PROMOTE || action == Action.APPLY_LOST_WRITES;
     log.countEvent("effects of commands checked");
     if (commands.stream()
-        .filter(command -> command.action == action && targets.contains(command.targetName))
+        .filter(command -> includesAction(command, action) && targets.contains(command.targetName))
         .filter(command -> actsRemotely || command.site.equals(site))
         .noneMatch(command -> command.mayActAt(site))) {
       log.reportViolation(
@@ -258,5 +264,12 @@ final class EndedCommandNeverActs {
           "%s applied action=%s for %s without a running command"
               .formatted(site, action, String.join(" or ", targets)));
     }
+  }
+
+  private boolean includesAction(Command command, Action action) {
+    return command.action == action
+        || (removalPauses
+            && command.action == Action.REMOVE_SINK
+            && (action == Action.PAUSE || action == Action.RESUME));
   }
 }

@@ -44,7 +44,7 @@ final class PromotionKeepsShownWrites {
    * A removed site is not told so. If it knows of two members, it is promoted alone. That ends once
    * it has received a write that follows its {@code sink add}.
    */
-  private static boolean isSeparateSource(PartitionHistory partition, EpochHistory promoted) {
+  static boolean isSeparateSource(PartitionHistory partition, EpochHistory promoted) {
     Site site = promoted.source.site;
     return site.removalRequested
         && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)

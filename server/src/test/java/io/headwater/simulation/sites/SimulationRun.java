@@ -57,6 +57,11 @@ final class SimulationRun {
     }
     deployment = new Deployment(seed, adjustment.apply(parameters), traced);
     deployment.operator.endedCommands.enabled = true;
+    if (seed % 5 == 4) {
+      deployment.operator.endedCommands.removalPauses = true;
+      deployment.history.synchronousWrites.selectKeys(
+          seed % 25 == 4 && deployment.sites.size() > 2 ? 2 : 1);
+    }
     if (automaticFailover) {
       var config =
           new FailoverConfig(

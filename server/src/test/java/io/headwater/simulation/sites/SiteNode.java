@@ -259,6 +259,7 @@ final class SiteNode {
             0,
             deployment.routing,
             site.failover,
+            deployment.history.synchronousWrites.keys,
             deployment.getOtherSites(site).stream()
                 .filter(other -> other.configured)
                 .map(

@@ -1,0 +1,235 @@
+package io.headwater.replication.synchronous;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.record.SlotGroups;
+import io.headwater.record.Version;
+import io.headwater.replication.state.LeaderContext;
+import io.headwater.replication.state.SynchronousState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of synchronous keys that a leader has proposed or inherited, until enough sinks have
+ * confirmed them. Methods run on the partition's scheduler unless they say that they are
+ * thread-safe.
+ */
+public final class PendingWrites {
+  /** Each request costs a packet, and a log entry at each sink. */
+  private static final Duration MIN_REQUEST_INTERVAL = Duration.ofMillis(5);
+
+  /** Bounds the memory while sinks acknowledge packets but confirm no write. */
+  private static final int MAX_WRITE_COUNT = 1 << 15;
+
+  /**
+   * The changes of one operation in {@code groups}, which lie after {@code start} and through
+   * {@code end}.
+   */
+  static final class Write {
+    final long groups;
+    final Version start;
+    final Version end;
+    final long epoch;
+
+    /**
+     * Never set in a later epoch, whose sinks reach {@code end} even if its fork has dropped the
+     * write.
+     */
+    volatile boolean confirmed;
+
+    Write(long groups, Version start, Version end, long epoch) {
+      this.epoch = epoch;
+      this.groups = groups;
+      this.start = start;
+      this.end = end;
+    }
+  }
+
+  /** The state that reads are checked against, and the epoch in which it holds. */
+  record Snapshot(long epoch, SynchronousState state) {}
+
+  private final LeaderContext context;
+  private final Supplier<Collection<? extends ConfirmingSink>> sinks;
+  private final Runnable onConfirmed;
+
+  /** In log order. */
+  private final Deque<Write> writes = new ArrayDeque<>();
+
+  private final Deque<Version> unrequestedEnds = new ArrayDeque<>();
+  private volatile Snapshot snapshot;
+  private SynchronousState storedState;
+  private long lastRequestNanos;
+  private boolean requestScheduled;
+  private boolean draining;
+
+  PendingWrites(
+      LeaderContext context,
+      Supplier<Collection<? extends ConfirmingSink>> sinks,
+      Runnable onConfirmed) {
+    this.context = context;
+    this.sinks = sinks;
+    this.onConfirmed = onConfirmed;
+    storedState = context.state().synchronous;
+    snapshot = new Snapshot(context.state().epoch, storedState);
+    lastRequestNanos = context.getNanoTime() - MIN_REQUEST_INTERVAL.toNanos();
+    for (int group : SlotGroups.listGroups(storedState.unconfirmedGroups())) {
+      writes.add(
+          new Write(
+              SlotGroups.createMask(group),
+              storedState.confirmedThrough(),
+              getPosition(),
+              snapshot.epoch));
+    }
+  }
+
+  /** Includes the writes that are not committed yet. Thread-safe. */
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  Version getPosition() {
+    return context.getPendingState().getState().position();
+  }
+
+  /** Returns why a write in the mask {@code groups} would not be confirmed promptly, or null. */
+  @Nullable Failure admitWrite(long groups) {
+    SynchronousState state = context.state().synchronous;
+    setState(
+        new SynchronousState(
+            state.usedGroups() | groups, state.unconfirmedGroups(), state.confirmedThrough()));
+    if (draining) {
+      return Failure.UNAVAILABLE;
+    }
+    if (hasEnoughSinks(sink -> sink.isCurrent(groups))) {
+      return writes.size() < MAX_WRITE_COUNT ? null : Failure.OVERLOADED;
+    }
+    sinks.get().forEach(sink -> sink.prioritizeRepair(groups));
+    return hasEnoughSinks(ConfirmingSink::isAvailable)
+        ? Failure.REPLICAS_CATCHING_UP
+        : Failure.NO_REPLICAS;
+  }
+
+  /** Returns whether enough sinks are connected that a wait for them can end. */
+  boolean canConfirm() {
+    return hasEnoughSinks(ConfirmingSink::isAvailable);
+  }
+
+  /** Adds a write that the leader's current entry contains. */
+  Write addWrite(long groups, Version start, Version end) {
+    var write = new Write(groups, start, end, context.state().epoch);
+    writes.add(write);
+    unrequestedEnds.add(end);
+    SynchronousState state = context.state().synchronous;
+    setState(
+        new SynchronousState(
+            state.usedGroups(), state.unconfirmedGroups() | groups, writes.element().start));
+    storedState = context.state().synchronous;
+    context.addStateToEntry();
+    return write;
+  }
+
+  /** Asks the sinks for the writes that are applied, and so can be streamed. */
+  public void requestConfirmations() {
+    Version applied = context.getAppliedState().position();
+    if (requestScheduled
+        || unrequestedEnds.isEmpty()
+        || unrequestedEnds.element().isAfter(applied)) {
+      return;
+    }
+    long delayNanos = lastRequestNanos + MIN_REQUEST_INTERVAL.toNanos() - context.getNanoTime();
+    if (delayNanos > 0) {
+      requestScheduled = true;
+      context
+          .getReplica()
+          .getScheduler()
+          .schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                requestScheduled = false;
+                context.getScheduler().runTask(this::requestConfirmations);
+              });
+      return;
+    }
+    lastRequestNanos = context.getNanoTime();
+    unrequestedEnds.removeIf(end -> !end.isAfter(applied));
+    sinks.get().forEach(ConfirmingSink::requestConfirmation);
+  }
+
+  /** Call this after each acknowledgement of a sink. */
+  public void confirmWrites() {
+    if (writes.isEmpty()) {
+      return;
+    }
+    int initialCount = writes.size();
+    for (Iterator<Write> iterator = writes.iterator(); iterator.hasNext(); ) {
+      Write write = iterator.next();
+      if (!hasEnoughSinks(sink -> sink.hasConfirmed(SlotGroups.NONE, write.end))) {
+        break;
+      }
+      if (hasEnoughSinks(sink -> sink.hasConfirmed(write.groups, write.end))) {
+        write.confirmed = write.epoch == context.state().epoch;
+        iterator.remove();
+      }
+    }
+    if (writes.size() < initialCount) {
+      recomputeState();
+      onConfirmed.run();
+    }
+  }
+
+  /**
+   * Stores the confirmations, so that followers and later leaders serve those keys.
+   *
+   * @param obsolete whether no promotion can lose the writes any more, because this site follows
+   *     another source or has no sink
+   */
+  public void runTick(boolean obsolete) {
+    if (obsolete && !writes.isEmpty()) {
+      writes.clear();
+      recomputeState();
+    }
+    confirmWrites();
+    setState(context.state().synchronous);
+    if (!storedState.equals(context.state().synchronous)) {
+      storedState = context.state().synchronous;
+      context.commitState(() -> {});
+    }
+  }
+
+  /** Refuses further writes, because the leadership is about to end. */
+  void beginDrain() {
+    draining = true;
+  }
+
+  private boolean hasEnoughSinks(Predicate<ConfirmingSink> condition) {
+    int count = 0;
+    for (ConfirmingSink sink : sinks.get()) {
+      count += condition.test(sink) ? 1 : 0;
+    }
+    return count >= context.getConfig().synchronousKeys().getSinkCount();
+  }
+
+  private void recomputeState() {
+    long unconfirmedGroups = SlotGroups.NONE;
+    for (Write write : writes) {
+      unconfirmedGroups |= write.groups;
+    }
+    setState(
+        new SynchronousState(
+            context.state().synchronous.usedGroups(),
+            unconfirmedGroups,
+            writes.isEmpty() ? Version.ZERO : writes.element().start));
+  }
+
+  private void setState(SynchronousState state) {
+    context.state().synchronous = state;
+    if (snapshot.epoch != context.state().epoch || !snapshot.state.equals(state)) {
+      snapshot = new Snapshot(context.state().epoch, state);
+    }
+  }
+}

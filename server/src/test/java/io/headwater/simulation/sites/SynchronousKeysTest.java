@@ -1,0 +1,287 @@
+package io.headwater.simulation.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.record.LeafRange;
+import io.headwater.replication.protocol.SinkMessage;
+import io.headwater.replication.protocol.SourceMessage;
+import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The round trips are 80 ms to site B and 150 ms to site C. */
+final class SynchronousKeysTest {
+  private ScriptedSites sites;
+  private Deployment deployment;
+  private KeyHistory purchase;
+  private KeyHistory otherPurchase;
+  private KeyHistory ordinaryKey;
+
+  @ParameterizedTest
+  @CsvSource({"1, 80", "2, 150"})
+  void writeTakesOneRoundTripAndDelaysNoOther(int sinkCount, int roundTripMillis) {
+    startSites(3, sinkCount);
+    for (int count = 0; count < 20; count++) {
+      ClientOperation synchronous = submitAtSource(Kind.UPDATE, purchase);
+      ClientOperation ordinary = submitAtSource(Kind.UPDATE, ordinaryKey);
+      ClientOperation read = submitAtSource(Kind.READ, otherPurchase);
+      sites.waitUntil(synchronous::isCompleted);
+
+      assertThat(List.of(synchronous, ordinary, read)).allMatch(operation -> operation.succeeded);
+      assertThat(getMillis(synchronous))
+          .isBetween((double) roundTripMillis, roundTripMillis + 60.0);
+      assertThat(getMillis(ordinary)).isLessThan(40);
+      assertThat(getMillis(read)).isLessThan(40);
+    }
+  }
+
+  @Test
+  void cutRefusesOnlyWritesOfSynchronousKeys() {
+    startSites(3, 1);
+    int writeId = sites.writeKey(sites.siteA, purchase);
+    sites.runForSeconds(0.1);
+    sites.isolateSite(sites.siteA);
+    sites.runForSeconds(1);
+
+    assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.NO_REPLICAS);
+    assertThat(runAtSource(Kind.DELETE, purchase).failure).isEqualTo(Failure.NO_REPLICAS);
+    assertThat(runAtSource(Kind.UPDATE, ordinaryKey).succeeded).isTrue();
+    sites.findLeader(sites.siteA).killProcess();
+    assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(writeId);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void writesContinueWhileOneSinkIsCutOff() {
+    startSites(1, 1);
+    deployment.isolateSite(sites.siteB);
+    for (int count = 0; count < 30; count++) {
+      assertThat(runAtSource(Kind.UPDATE, purchase).succeeded).isTrue();
+    }
+  }
+
+  @Test
+  void noReplicaShowsAnUnconfirmedWriteEvenAfterARestart() {
+    startSites(3, 1);
+    int confirmedId = sites.writeKey(sites.siteA, purchase);
+    int otherId = sites.writeKey(sites.siteA, otherPurchase);
+    deployment.isolateSite(sites.siteA);
+    assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+
+    assertUnreadableAtAllReplicas();
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+    assertThat(sites.readKey(sites.siteA, otherPurchase)).isEqualTo(otherId);
+    assertUnreadableAtAllReplicas();
+
+    sites.promoteSite(sites.siteB, 0);
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(confirmedId);
+    deployment.network.healAll();
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+    assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(confirmedId);
+    sites.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unconfirmedWriteBecomesReadableAfterTheHealOrWithoutSinks(boolean removesSinks) {
+    startSites(1, 1);
+    sites.writeKey(sites.siteA, purchase);
+    deployment.isolateSite(sites.siteA);
+    runAtSource(Kind.DELETE, purchase);
+    assertUnreadableAtAllReplicas();
+
+    if (removesSinks) {
+      sites.removeSink(sites.siteA, sites.siteB, true);
+      sites.removeSink(sites.siteA, sites.siteC, true);
+    } else {
+      deployment.network.healAll();
+    }
+
+    assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(-1);
+  }
+
+  @Test
+  void hotKeyStaysReadableAtEveryReplica() {
+    startSites(3, 1);
+    List<ClientOperation> operations = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      operations.add(submitAtSource(Kind.UPDATE, purchase));
+      sites.siteA.nodes.forEach(
+          node ->
+              operations.add(
+                  deployment.clients.submitOperation(node, Kind.READ, List.of(purchase))));
+      sites.runForSeconds(0.02);
+    }
+    sites.runForSeconds(1);
+
+    assertThat(operations).allMatch(operation -> operation.succeeded && getMillis(operation) < 250);
+  }
+
+  @Test
+  void promotionOfTheOtherSinkKeepsTheWrite() {
+    startSites(1, 1);
+    sites.isolateSite(sites.siteB);
+    int writeId = sites.writeKey(sites.siteA, purchase);
+    sites.connectOnly(sites.siteB, sites.siteC);
+
+    sites.promoteSite(sites.siteB, 0);
+
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(writeId);
+  }
+
+  /** A promotion takes back the changes of a group with a gap. */
+  @Test
+  void sinkCountsOnlyForItsRepairedGroups() {
+    startSites(
+        RunParameters.createDefault(1, 1, 400)
+            .withSiteCount(2)
+            .withBounds(1024, RunParameters.LARGE_BOUND),
+        1);
+    sites.isolateSite(sites.siteB);
+    sites.writeAllKeys(sites.siteA);
+    sites.dropMessages(sites.siteB, SourceMessage.Check.class);
+    deployment.network.healAll();
+
+    for (int count = 0; count < 40; count++) {
+      sites.runForSeconds(0.1);
+      assertThat(runAtSource(Kind.UPDATE, purchase).failure)
+          .isIn(Failure.NO_REPLICAS, Failure.REPLICAS_CATCHING_UP);
+    }
+
+    sites.deliverAllMessages();
+    sites.writeKey(sites.siteA, purchase);
+  }
+
+  @Test
+  void fullsyncStartsWithTheGroupOfASynchronousKey() {
+    startSites(
+        RunParameters.createDefault(1, 1, 400)
+            .withSiteCount(2)
+            .withBounds(1024, RunParameters.LARGE_BOUND),
+        1);
+    sites.writeKey(sites.siteA, otherPurchase);
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(1);
+    deployment.history.partitions.getFirst().keys.stream()
+        .filter(
+            key -> key.bank == null && !deployment.history.synchronousWrites.mayRefuseWrite(key))
+        .forEach(key -> sites.writeKey(sites.siteA, key));
+    List<LeafRange> checkedRanges = new ArrayList<>();
+    deployment.packets.filter =
+        (_, _, _, message) -> {
+          if (message instanceof SourceMessage.Check check) {
+            checkedRanges.add(check.range());
+          }
+          return false;
+        };
+
+    deployment.network.healAll();
+    sites.waitUntilStreaming();
+
+    assertThat(checkedRanges.getFirst().getFirstSlotGroup())
+        .isEqualTo(otherPurchase.key.getSlotGroup())
+        .isPositive();
+  }
+
+  @Test
+  void removalWaitsForAnotherCopy() {
+    startSites(1, 1);
+    sites.dropMessages(sites.siteB, SourceMessage.Stream.class);
+    int writeId = sites.writeKey(sites.siteA, purchase);
+
+    assertThat(
+            sites.requireRefusal(deployment.operator.removeSink(sites.siteA, sites.siteC, false)))
+        .contains("site-c may be the only sink");
+    sites.writeKey(sites.siteA, otherPurchase);
+
+    sites.deliverAllMessages();
+    sites.removeSink(sites.siteA, sites.siteC, false);
+    sites.isolateAllSites();
+    sites.promoteSite(sites.siteB, 0);
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(writeId);
+  }
+
+  @Test
+  void transferOfTheLeadershipLeavesNoOutcomeUnknown() {
+    startSites(3, 1);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    ClientOperation write = submitAtSource(Kind.UPDATE, purchase);
+    sites.runForSeconds(0.02);
+
+    leader.core.findPartition(0).transferLeadership((leader.nodeId + 1) % 3);
+    sites.waitUntil(() -> !leader.equals(sites.findLeader(sites.siteA)));
+
+    assertThat(write.succeeded).isTrue();
+  }
+
+  /** Its site may return as the source within the timeout, from a fork without the write. */
+  @Test
+  void endOfTheEpochMakesTheOutcomeUnknown() {
+    startSites(1, 1);
+    sites.dropMessages(sites.siteA, SinkMessage.Ack.class);
+    ClientOperation write = submitAtSource(Kind.UPDATE, purchase);
+    sites.runForSeconds(0.02);
+    var _ = deployment.operator.forcePromotion(sites.siteB, 5);
+    sites.waitUntil(write::isCompleted);
+
+    assertThat(write.failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+    assertThat(getMillis(write))
+        .as("time until the end of the epoch, or else the timeout")
+        .isLessThan(3500);
+  }
+
+  @Test
+  void lostAcknowledgementsMakeTheOutcomeUnknown() {
+    startSites(1, 1);
+    sites.dropMessages(sites.siteA, SinkMessage.Ack.class);
+
+    assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+    assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.REPLICAS_CATCHING_UP);
+  }
+
+  private void startSites(int nodeCount, int sinkCount) {
+    startSites(RunParameters.createDefault(nodeCount, 1, 12), sinkCount);
+  }
+
+  private void startSites(RunParameters parameters, int sinkCount) {
+    sites = new ScriptedSites(1, parameters);
+    deployment = sites.deployment;
+    deployment.history.synchronousWrites.selectKeys(sinkCount);
+    deployment
+        .getOtherSites(sites.siteA)
+        .forEach(
+            sink -> deployment.setLatency(sites.siteA, sink, sink.equals(sites.siteB) ? 40 : 75));
+    sites.startNodes();
+    sites.runForSeconds(4);
+    ordinaryKey = sites.getKey(0);
+    purchase = sites.getKey(1);
+    otherPurchase = sites.getKey(2);
+  }
+
+  private void assertUnreadableAtAllReplicas() {
+    for (SiteNode node : sites.siteA.nodes) {
+      assertThat(sites.tryOperation(node, Kind.READ, purchase).failure)
+          .as("read at %s", node)
+          .isEqualTo(Failure.UNCONFIRMED_READ);
+    }
+  }
+
+  private ClientOperation submitAtSource(Kind kind, KeyHistory key) {
+    return deployment.clients.submitOperation(sites.findLeader(sites.siteA), kind, List.of(key));
+  }
+
+  private ClientOperation runAtSource(Kind kind, KeyHistory key) {
+    return sites.tryOperation(sites.findLeader(sites.siteA), kind, key);
+  }
+
+  private static double getMillis(ClientOperation operation) {
+    return Duration.ofNanos(operation.completedNanos - operation.submittedNanos).toNanos() / 1e6;
+  }
+}

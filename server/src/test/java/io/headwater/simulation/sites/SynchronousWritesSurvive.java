@@ -1,0 +1,134 @@
+package io.headwater.simulation.sites;
+
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.SynchronousKeys;
+import io.headwater.record.Epochs;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An unforced promotion keeps every write of a synchronous key that a client has had acknowledged
+ * or has read, before or after that promotion. Other keys are never refused for lack of sinks.
+ */
+final class SynchronousWritesSurvive {
+  /** An account of the first bank, and two keys outside it. */
+  static final List<Integer> KEY_INDEXES = List.of(1, 7, 8);
+
+  private static final Set<Failure> FAILURES =
+      Set.of(
+          Failure.NO_REPLICAS,
+          Failure.REPLICAS_CATCHING_UP,
+          Failure.UNCONFIRMED_READ,
+          Failure.UNCONFIRMED_WRITE);
+
+  /** The setting of processes that start later. */
+  SynchronousKeys keys = SynchronousKeys.NONE;
+
+  private final CommitHistory history;
+  private final Map<PartitionHistory, List<EpochHistory>> unforcedEpochs = new HashMap<>();
+  private final Map<PartitionHistory, Set<SourceWrite>> promisedWrites = new HashMap<>();
+
+  SynchronousWritesSurvive(CommitHistory history) {
+    this.history = history;
+  }
+
+  /** Makes the keys at {@link #KEY_INDEXES} of each partition synchronous. */
+  void selectKeys(int sinkCount) {
+    keys =
+        new SynchronousKeys(
+            history.partitions.stream()
+                .flatMap(
+                    partition ->
+                        KEY_INDEXES.stream()
+                            .filter(index -> index < partition.keys.size())
+                            .map(partition.keys::get))
+                .map(key -> new String(key.key.getBytes(), StandardCharsets.UTF_8))
+                .toList(),
+            sinkCount);
+  }
+
+  /** Returns whether a write of {@code key}, which may include its bank, needs a sink. */
+  boolean mayRefuseWrite(KeyHistory key) {
+    return (key.bank == null ? List.of(key) : key.bank.accounts)
+        .stream().anyMatch(this::isSynchronous);
+  }
+
+  void checkFailure(ClientOperation operation) {
+    if (operation.failure != null && FAILURES.contains(operation.failure)) {
+      history.log.countEvent("synchronous operations failed");
+      if (operation.keys.stream().noneMatch(this::isSynchronous)) {
+        history.log.reportViolation(
+            SynchronousWritesSurvive.class,
+            "%s has failed with %s; expected that only for a synchronous key"
+                .formatted(operation, operation.failure));
+      }
+    }
+  }
+
+  /** Call this once the entry of a successful {@code operation} is recorded. */
+  void recordResult(ClientOperation operation) {
+    PartitionHistory partition = history.partitions.get(operation.partitionLog.partition);
+    for (int index = 0; index < operation.keys.size(); index++) {
+      KeyHistory key = operation.keys.get(index);
+      byte[] readRecord = operation.readRecords[index];
+      if (isSynchronous(key)) {
+        key.writes.stream()
+            .filter(write -> write.acknowledgedNanos != Long.MAX_VALUE)
+            .forEach(write -> addWrite(partition, write));
+        // A repetition of a lost write has the same record, so the first match is the client's
+        // write.
+        key.writes.stream()
+            .filter(write -> readRecord != null && Arrays.equals(write.record, readRecord))
+            .findFirst()
+            .filter(write -> write.site.equals(operation.partitionLog.site))
+            .ifPresent(write -> addWrite(partition, write));
+      }
+    }
+  }
+
+  void checkFork(PartitionHistory partition, EpochHistory promoted) {
+    if (!history.quorumOverridden
+        && !history.sourceRestored
+        && !PromotionKeepsShownWrites.isSeparateSource(partition, promoted)) {
+      unforcedEpochs.computeIfAbsent(partition, _ -> new ArrayList<>()).add(promoted);
+      promisedWrites
+          .getOrDefault(partition, Set.of())
+          .forEach(write -> checkWrite(write, promoted));
+    }
+  }
+
+  private void addWrite(PartitionHistory partition, SourceWrite write) {
+    if (promisedWrites.computeIfAbsent(partition, _ -> new LinkedHashSet<>()).add(write)) {
+      history.log.countEvent("synchronous writes");
+      if (!history.quorumOverridden) {
+        unforcedEpochs
+            .getOrDefault(partition, List.of())
+            .forEach(promoted -> checkWrite(write, promoted));
+      }
+    }
+  }
+
+  private void checkWrite(SourceWrite write, EpochHistory promoted) {
+    if (write.version.epoch() >= promoted.epoch) {
+      return;
+    }
+    history.log.countEvent("synchronous writes checked at a fork");
+    SourceWrite inherited = promoted.findInheritedWrite(write.key);
+    if (!inherited.reflectsWrite(write)) {
+      history.log.reportViolation(
+          SynchronousWritesSurvive.class,
+          "%s starts epoch=%s with %s, although a client has seen %s"
+              .formatted(promoted.source, Epochs.formatEpoch(promoted.epoch), inherited, write));
+    }
+  }
+
+  private boolean isSynchronous(KeyHistory key) {
+    return keys.containsKey(key.key);
+  }
+}
