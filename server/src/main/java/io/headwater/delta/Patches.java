@@ -55,6 +55,29 @@ public final class Patches {
     }
   }
 
+  /**
+   * Returns a base that {@code patch}, and every composition that starts with it, turns into the
+   * same record as the real base. The bytes that the patch does not copy are zeros.
+   *
+   * @param target the result of {@code patch}
+   */
+  public static byte[] restoreBase(byte[] patch, byte[] target) {
+    int baseLength = target.length;
+    for (var edit = new EditReader(patch); edit.readNextEdit(); ) {
+      baseLength += (int) edit.getOperand() - edit.getLiteralLength();
+    }
+    byte[] base = new byte[baseLength];
+    int baseOffset = 0;
+    int targetOffset = 0;
+    for (var edit = new EditReader(patch); edit.readNextEdit(); ) {
+      System.arraycopy(target, targetOffset, base, baseOffset, edit.getCopyLength());
+      baseOffset += edit.getCopyLength() + (int) edit.getOperand();
+      targetOffset += edit.getCopyLength() + edit.getLiteralLength();
+    }
+    System.arraycopy(target, targetOffset, base, baseOffset, target.length - targetOffset);
+    return base;
+  }
+
   /** Returns one patch with the effect of the non-empty list {@code patches}, oldest first. */
   public static byte[] composePatches(List<byte[]> patches) {
     // The first patch is usually the longest, so it is copied only once.

@@ -137,7 +137,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   @Override
   public List<@Nullable KeyState> getStates(List<Key> keys) {
-    return this.<KeyState>readKeys(keys, keyRows::findCachedState, this::getState);
+    return this.<KeyState>readKeys(keys, keyRows::useCachedState, this::getState);
   }
 
   @Override

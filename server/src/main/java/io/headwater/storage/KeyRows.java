@@ -47,7 +47,7 @@ final class KeyRows {
   }
 
   @Nullable KeyState getState(Key key) {
-    KeyState state = findCachedState(key);
+    KeyState state = useCachedState(key);
     return state != null ? state : loadState(key, /* absenceCached= */ false);
   }
 
@@ -112,8 +112,19 @@ final class KeyRows {
     return loads;
   }
 
+  /**
+   * For a follower or a repair. Unlike {@link #useCachedState}, it does not keep the key cached.
+   */
   @Nullable KeyState findCachedState(Key key) {
-    KeyState state = cacheInUse ? getShard(key).getState(cacheOwner, key) : null;
+    return readCachedState(key, /* used= */ false);
+  }
+
+  @Nullable KeyState useCachedState(Key key) {
+    return readCachedState(key, /* used= */ true);
+  }
+
+  private @Nullable KeyState readCachedState(Key key, boolean used) {
+    KeyState state = cacheInUse ? getShard(key).getState(cacheOwner, key, used) : null;
     return state == null || state.record() != null ? state : findLargeState(state.metadata());
   }
 
@@ -151,8 +162,7 @@ final class KeyRows {
         (key, write) -> {
           if (write.next() != null && write.record() != null && write.patch() != null) {
             getShard(key)
-                .putRecord(
-                    cacheOwner, key, write.next(), write.record(), write.patch(), () -> true);
+                .updateRecord(cacheOwner, key, write.next(), write.record(), write.patch());
           }
         });
   }

@@ -14,6 +14,9 @@ public record MemoryBudget(long totalBytes) {
   /** Beyond this size, the log's rotation of flushes leaves the memory unused. */
   private static final long MAX_MEMTABLE_BYTES = 1L << 30;
 
+  /** Beyond this size, memtables save less in compactions than the record cache does in misses. */
+  private static final long PREFERRED_MEMTABLE_BYTES = 128L << 20;
+
   public MemoryBudget {
     if (totalBytes < MIN_BYTES) {
       throw new IllegalArgumentException(
@@ -32,13 +35,19 @@ public record MemoryBudget(long totalBytes) {
     return totalBytes / 5;
   }
 
-  /** At least a fifth remains for compaction buffers, table readers and fragmentation. */
+  /** 15% remains for compaction buffers, table readers and fragmentation. */
   public long getRecordCacheBytes() {
-    return totalBytes * 2 / 5;
+    return totalBytes * 13 / 20 - 2 * getMemtableBytes();
+  }
+
+  /** Returns the size of all write buffers together. They alone are on the heap. */
+  public long getWriteBufferBytes() {
+    return totalBytes / 20;
   }
 
   /** Returns the limit of all memtables together. The {@link RocksRedoLog}s hold as much again. */
   public long getMemtableBytes() {
-    return Math.min(totalBytes / 8, MAX_MEMTABLE_BYTES);
+    return Math.min(
+        totalBytes / 8, Math.clamp(totalBytes / 12, PREFERRED_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES));
   }
 }

@@ -63,6 +63,30 @@ class PatchesTest {
   }
 
   @Test
+  void restoredBaseFitsItsPatchAndAllLaterCompositions() {
+    for (int seed = 0; seed < 2000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int alphabetSize = new int[] {2, 13, 256}[seed % 3];
+      byte[] previous = createBytes(random, 1 + random.nextInt(1500), alphabetSize);
+      byte[] patch = new EditWriter().toByteArray();
+      List<byte[]> restoredBases = new ArrayList<>();
+      for (int step = 0; step < 8; step++) {
+        byte[] target = editRecord(random, previous, alphabetSize);
+        byte[] increment =
+            Patches.createPatch(previous.length, Deltas.encodeDelta(previous, target), target);
+        patch = Patches.composePatches(List.of(patch, increment));
+        restoredBases.add(Patches.restoreBase(patch, target));
+        for (byte[] base : restoredBases) {
+          assertThat(Deltas.applyDelta(base, patch))
+              .as("seed=%d step=%d", seed, step)
+              .isEqualTo(target);
+        }
+        previous = target;
+      }
+    }
+  }
+
+  @Test
   void composedReversePatchesRestoreTheFirstRecord() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);

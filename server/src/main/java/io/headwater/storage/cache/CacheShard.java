@@ -1,121 +1,69 @@
 package io.headwater.storage.cache;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static io.headwater.storage.cache.EntryStore.ABSENT;
+import static io.headwater.storage.cache.EntryStore.COMPRESSED_FLAG;
+import static io.headwater.storage.cache.EntryStore.INCOMPRESSIBLE_FLAG;
+import static io.headwater.storage.cache.EntryStore.LARGE_FLAG;
+import static io.headwater.storage.cache.EntryStore.MISSING_FLAG;
+import static io.headwater.storage.cache.EntryStore.VALID_FLAG;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.binary.ZstdFrames;
 import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.Records;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.headwater.storage.cache.EntryStore.Part;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lock's share of the {@link RecordCache}, with S3-FIFO eviction. A new entry starts in a small
- * probation ring, and moves to the main ring if it is used again there or soon after its eviction.
- * So keys that are used once displace little (journal/record-cache-eviction.md). A record that
- * still fits its entry is overwritten in place, so steady writes to a working set evict nothing.
- *
- * <pre>
- * 8 bytes  index key: the key's lookup hash combined with the owner
- * 4 each   entry size, flags, key length, metadata length, record length, patch length,
- *          base identifier
- * rest     encoded key, metadata, record, patch, slack
- * </pre>
+ * One lock's share of the {@link RecordCache}. Once it is nearly full, it compresses the records
+ * that are not among its hottest (journal/compressed-cache.md). Compression and decompression run
+ * outside the lock.
  */
 public final class CacheShard {
-  private static final int SIZE_OFFSET = 8;
-  private static final int FLAGS_OFFSET = 12;
-  private static final int KEY_LENGTH_OFFSET = 16;
-  private static final int METADATA_LENGTH_OFFSET = 20;
-  private static final int RECORD_LENGTH_OFFSET = 24;
-  private static final int PATCH_LENGTH_OFFSET = 28;
-  private static final int BASE_ID_OFFSET = 32;
-  private static final int HEADER_BYTES = 36;
-
-  private static final int INDEXED_FLAG = 1;
-  private static final int VALID_FLAG = 2;
-
-  /** Replaces {@link #VALID_FLAG} in an entry that only states that its key has no record. */
-  private static final int MISSING_FLAG = 4;
-
-  /** Replaces {@link #VALID_FLAG} in an entry that has all but its large record. */
-  private static final int LARGE_FLAG = 8;
-
-  private static final int TYPE_FLAGS = VALID_FLAG | MISSING_FLAG | LARGE_FLAG;
-
-  /**
-   * Two further bits of the flags count an entry's uses. Each buys a pass through the main ring.
-   */
-  private static final int USE_UNIT = 16;
-
-  private static final int USE_MASK = 3 * USE_UNIT;
-  private static final int PROBATION_DIVISOR = 10;
-
-  /**
-   * One request accesses its entry several times, so uses in this part of the probation do not
-   * count.
-   */
-  private static final int CORRELATION_DIVISOR = 8;
-
-  /** While this part of the main ring holds nothing, it takes new entries directly. */
-  private static final int SPARE_DIVISOR = 8;
-
-  private static final int BYTES_PER_GHOST = 2048;
-
-  /** Keeps the index, which is on the heap, below an eighth of the capacity. */
-  private static final int MIN_ENTRY_BYTES = 256;
-
-  /** Bounds the time of one insertion when every entry is in use. */
-  private static final int MAX_SECOND_CHANCES = 32;
-
-  private static final int ABSENT = -1;
   private static final byte[] NO_BYTES = {};
-  private static final BasePatch NO_PATCH = new BasePatch(0, NO_BYTES);
+
+  /** A copy of an entry. {@code hot} is true if a compressed one should no longer be. */
+  private record Copy(KeyMetadata metadata, byte[] body, @Nullable BasePatch patch, boolean hot) {}
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final MemorySegment memory;
-  private final int capacity;
-  private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
-  private final EntryRing mainRing;
-  private final EntryRing probationRing;
-
-  /** Fingerprints of the keys that have recently left the probation ring unused. */
-  private final int[] ghosts;
-
-  private int indexedMainBytes;
-  private int secondChanceCount;
+  private final EntryStore entries;
 
   CacheShard(MemorySegment memory) {
-    this.memory = memory;
-    capacity = Math.toIntExact(memory.byteSize());
-    int mainBytes = (capacity - capacity / PROBATION_DIVISOR) & -Long.BYTES;
-    mainRing = new EntryRing(0, mainBytes, this::evictFromMain);
-    probationRing = new EntryRing(mainBytes, capacity, this::evictFromProbation);
-    ghosts = new int[capacity / BYTES_PER_GHOST + 1];
-    offsets.defaultReturnValue(ABSENT);
+    entries = new EntryStore(memory);
   }
 
-  /** The result has no record if that is large; see {@link RecordCache#getLargeRecords}. */
-  public @Nullable KeyState getState(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, this::readState);
+  /**
+   * The result has no record if that is large; see {@link RecordCache#getLargeRecords}.
+   *
+   * @param used false for a follower or a repair, whose accesses must not keep an entry cached
+   */
+  public @Nullable KeyState getState(int owner, Key key, boolean used) {
+    Copy copy = readEntry(owner, key, VALID_FLAG | LARGE_FLAG, used, this::copyEntry);
+    if (copy == null) {
+      return null;
+    }
+    if (copy.patch == null) {
+      return new KeyState(copy.metadata, copy.body.length == 0 ? null : copy.body);
+    }
+    byte[] record = assembleRecord(owner, key, copy, copy.patch);
+    return record == null ? null : new KeyState(copy.metadata, record);
   }
 
   public @Nullable BasePatch getBasePatch(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, this::readPatch);
+    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, /* used= */ false, this::readPatch);
   }
 
   public @Nullable KeyMetadata getMetadata(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG, this::readMetadata);
+    return readEntry(owner, key, VALID_FLAG, /* used= */ true, this::readMetadata);
   }
 
   /**
@@ -123,15 +71,7 @@ public final class CacheShard {
    * if the key {@link #isMissing}.
    */
   public byte @Nullable [] tryGetRecord(int owner, Key key) {
-    if (!lock.tryLock()) {
-      return null;
-    }
-    try {
-      int offset = findEntry(owner, key, VALID_FLAG | MISSING_FLAG);
-      return offset == ABSENT ? null : copyRecord(offset);
-    } finally {
-      lock.unlock();
-    }
+    return lock.tryLock() ? readRecordAndUnlock(owner, key, VALID_FLAG | MISSING_FLAG) : null;
   }
 
   /** Like {@link #getMetadata}, but misses instead of waiting for the lock. */
@@ -146,26 +86,28 @@ public final class CacheShard {
     }
   }
 
+  @SuppressWarnings("LockNotBeforeTry")
   public byte @Nullable [] getRecord(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG, this::copyRecord);
+    lock.lock();
+    return readRecordAndUnlock(owner, key, VALID_FLAG);
   }
 
   public boolean containsState(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, _ -> NO_BYTES) != null;
+    return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, /* used= */ false, _ -> NO_BYTES) != null;
   }
 
   /** Returns whether {@code key} is known to have no record. */
   public boolean isMissing(int owner, Key key) {
-    return readEntry(owner, key, MISSING_FLAG, _ -> NO_BYTES) != null;
+    return readEntry(owner, key, MISSING_FLAG, /* used= */ true, _ -> NO_BYTES) != null;
   }
 
   /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
   public boolean invalidateEntry(int owner, Key key) {
     lock.lock();
     try {
-      int offset = offsets.get(computeIndexKey(owner, key));
+      int offset = entries.findEntry(computeIndexKey(owner, key));
       if (offset != ABSENT) {
-        setFlags(offset, getField(offset, FLAGS_OFFSET) & ~TYPE_FLAGS);
+        entries.invalidateEntry(offset);
       }
       return offset != ABSENT;
     } finally {
@@ -174,8 +116,8 @@ public final class CacheShard {
   }
 
   /**
-   * Stores a record with its {@code metadata} and {@code patch}, if {@code condition} holds under
-   * this shard's lock. A large record itself is omitted.
+   * Stores a loaded record with its {@code metadata} and {@code patch}, if {@code condition} holds
+   * under this shard's lock. A large record itself is omitted.
    */
   public void putRecord(
       int owner,
@@ -184,23 +126,13 @@ public final class CacheShard {
       byte[] record,
       BasePatch patch,
       BooleanSupplier condition) {
-    ByteWriter encodedMetadata = new ByteWriter();
-    metadata.writeTo(encodedMetadata);
-    boolean large = record.length >= Records.MIN_LARGE_BYTES;
-    lock.lock();
-    try {
-      if (condition.getAsBoolean()) {
-        writeEntry(
-            owner,
-            key,
-            large ? LARGE_FLAG : VALID_FLAG,
-            encodedMetadata.toByteArray(),
-            large ? NO_BYTES : record,
-            patch);
-      }
-    } finally {
-      lock.unlock();
-    }
+    storeRecord(owner, key, metadata, record, patch, /* update= */ false, condition);
+  }
+
+  /** Like {@link #putRecord}, for the result of a write. */
+  public void updateRecord(
+      int owner, Key key, KeyMetadata metadata, byte[] record, BasePatch patch) {
+    storeRecord(owner, key, metadata, record, patch, /* update= */ true, () -> true);
   }
 
   /** Like {@link #putRecord}, but states that {@code key} has none. See {@link #isMissing}. */
@@ -208,59 +140,137 @@ public final class CacheShard {
     lock.lock();
     try {
       if (condition.getAsBoolean()) {
-        writeEntry(owner, key, MISSING_FLAG, NO_BYTES, NO_BYTES, NO_PATCH);
+        entries.writeEntry(
+            computeIndexKey(owner, key),
+            MISSING_FLAG,
+            /* update= */ false,
+            /* baseId= */ 0,
+            key.encodeKey(),
+            NO_BYTES,
+            NO_BYTES,
+            NO_BYTES);
       }
     } finally {
       lock.unlock();
     }
   }
 
-  /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
-  private <T> @Nullable T readEntry(int owner, Key key, int typeFlag, IntFunction<T> reader) {
+  private void storeRecord(
+      int owner,
+      Key key,
+      KeyMetadata metadata,
+      byte[] record,
+      BasePatch patch,
+      boolean update,
+      BooleanSupplier condition) {
+    long indexKey = computeIndexKey(owner, key);
+    int flags = VALID_FLAG;
+    byte[] body = record;
     lock.lock();
     try {
-      int offset = findEntry(owner, key, typeFlag);
-      return offset == ABSENT ? null : reader.apply(offset);
+      int offset = entries.findEntry(indexKey);
+      if (record.length >= Records.MIN_LARGE_BYTES) {
+        flags = LARGE_FLAG;
+        body = NO_BYTES;
+      } else if (!ZstdFrames.isCompressibleSize(record.length)
+          || (update && entries.hasAnyFlag(offset, INCOMPRESSIBLE_FLAG))) {
+        flags |= INCOMPRESSIBLE_FLAG;
+      } else if (update
+          && entries.hasAnyFlag(offset, COMPRESSED_FLAG)
+          && entries.getBaseId(offset) == patch.baseId()) {
+        flags |= COMPRESSED_FLAG;
+        body = entries.copyPart(offset, Part.BODY);
+      } else if (entries.isCrowded() && !entries.isHot(offset)) {
+        byte[] frame = compressWithoutLock(record, patch);
+        flags |= frame == null ? INCOMPRESSIBLE_FLAG : COMPRESSED_FLAG;
+        body = frame == null ? record : frame;
+      }
+      if (condition.getAsBoolean()) {
+        writeEntry(indexKey, flags, update, key, metadata, body, patch);
+      }
     } finally {
       lock.unlock();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry")
+  private byte @Nullable [] compressWithoutLock(byte[] record, BasePatch patch) {
+    lock.unlock();
+    try {
+      return CompressedBases.tryCompressBase(record, patch.bytes());
+    } finally {
+      lock.lock();
     }
   }
 
   private void writeEntry(
-      int owner, Key key, int typeFlag, byte[] metadata, byte[] record, BasePatch patch) {
-    byte[] keyBytes = key.encodeKey();
-    int usedBytes =
-        HEADER_BYTES + keyBytes.length + metadata.length + record.length + patch.bytes().length;
+      long indexKey,
+      int flags,
+      boolean update,
+      Key key,
+      KeyMetadata metadata,
+      byte[] body,
+      BasePatch patch) {
+    var encodedMetadata = new ByteWriter();
+    metadata.writeTo(encodedMetadata);
+    entries.writeEntry(
+        indexKey,
+        flags,
+        update,
+        patch.baseId(),
+        key.encodeKey(),
+        encodedMetadata.toByteArray(),
+        body,
+        patch.bytes());
+  }
 
-    long indexKey = computeIndexKey(owner, key);
-    int offset = offsets.get(indexKey);
-
-    int uses = offset == ABSENT ? 0 : addUse(offset, getField(offset, FLAGS_OFFSET)) & USE_MASK;
-    if (offset == ABSENT || getField(offset, SIZE_OFFSET) < usedBytes) {
-      // A changed number may gain a digit. An entry that has outgrown its space may grow further.
-      int slackBytes = usedBytes / (offset == ABSENT ? 64 : 8);
-      boolean reused =
-          mainRing.containsOffset(offset) || ghosts[getGhostIndex(indexKey)] == (int) indexKey;
-      if (offset != ABSENT) {
-        removeFromIndex(offset);
+  private byte @Nullable [] readRecordAndUnlock(int owner, Key key, int typeFlags) {
+    Copy copy;
+    try {
+      int offset = findEntry(owner, key, typeFlags, /* used= */ true);
+      if (!entries.hasAnyFlag(offset, COMPRESSED_FLAG)) {
+        return offset == ABSENT ? null : entries.copyPart(offset, Part.BODY);
       }
-      int size = Math.max(MIN_ENTRY_BYTES, (usedBytes + slackBytes + Long.BYTES - 1) & -Long.BYTES);
-      if (size > capacity / 4) {
-        return;
-      }
-      offset = allocateEntry(size, reused);
-      offsets.put(indexKey, offset);
-      memory.set(JAVA_LONG, offset, indexKey);
-      memory.set(JAVA_INT, offset + SIZE_OFFSET, size);
+      copy = copyEntry(offset);
+    } finally {
+      lock.unlock();
     }
-    setFlags(offset, INDEXED_FLAG | typeFlag | uses);
-    memory.set(JAVA_INT, offset + KEY_LENGTH_OFFSET, keyBytes.length);
-    memory.set(JAVA_INT, offset + METADATA_LENGTH_OFFSET, metadata.length);
-    memory.set(JAVA_INT, offset + RECORD_LENGTH_OFFSET, record.length);
-    memory.set(JAVA_INT, offset + PATCH_LENGTH_OFFSET, patch.bytes().length);
-    memory.set(JAVA_INT, offset + BASE_ID_OFFSET, patch.baseId());
-    int recordOffset = writeBytes(metadata, writeBytes(keyBytes, offset + HEADER_BYTES));
-    writeBytes(patch.bytes(), writeBytes(record, recordOffset));
+    return assembleRecord(owner, key, copy, Objects.requireNonNull(copy.patch));
+  }
+
+  /** Also stores a hot record without compression, unless it has changed or the lock is taken. */
+  private byte @Nullable [] assembleRecord(int owner, Key key, Copy copy, BasePatch patch) {
+    byte[] record = CompressedBases.tryAssembleRecord(key, copy.metadata, copy.body, patch.bytes());
+    if (record != null && copy.hot && lock.tryLock()) {
+      try {
+        int offset = findEntry(owner, key, VALID_FLAG, /* used= */ false);
+        if (offset != ABSENT && readMetadata(offset).equals(copy.metadata)) {
+          writeEntry(
+              computeIndexKey(owner, key),
+              VALID_FLAG,
+              /* update= */ false,
+              key,
+              copy.metadata,
+              record,
+              readPatch(offset));
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+    return record;
+  }
+
+  /** Applies {@code reader} to the offset of the key's entry; returns null without one. */
+  private <T> @Nullable T readEntry(
+      int owner, Key key, int typeFlags, boolean used, IntFunction<T> reader) {
+    lock.lock();
+    try {
+      int offset = findEntry(owner, key, typeFlags, used);
+      return offset == ABSENT ? null : reader.apply(offset);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Equal keys of different owners differ in this value, so the owner need not be stored. */
@@ -268,138 +278,35 @@ public final class CacheShard {
     return key.getHash() + owner;
   }
 
-  private int findEntry(int owner, Key key, int typeFlags) {
-    int offset = offsets.get(computeIndexKey(owner, key));
-    int flags = offset == ABSENT ? 0 : getField(offset, FLAGS_OFFSET);
-    if ((flags & typeFlags) == 0) {
+  private int findEntry(int owner, Key key, int typeFlags, boolean used) {
+    int offset = entries.findEntry(computeIndexKey(owner, key));
+    if (!entries.hasAnyFlag(offset, typeFlags)) {
       return ABSENT;
     }
-    byte[] keyBytes = copyBytes(offset + HEADER_BYTES, getField(offset, KEY_LENGTH_OFFSET));
+    byte[] keyBytes = entries.copyPart(offset, Part.KEY);
     if (!key.matchesEncoding(keyBytes, 0, keyBytes.length)) {
       return ABSENT;
     }
-    setFlags(offset, addUse(offset, flags));
+    if (used) {
+      entries.recordUse(offset);
+    }
     return offset;
   }
 
-  /** Returns the {@code flags} of the entry at {@code offset} after a use. */
-  private int addUse(int offset, int flags) {
-    boolean ignored =
-        (flags & USE_MASK) == USE_MASK
-            || (probationRing.containsOffset(offset)
-                && probationRing.getAgeBytes(offset)
-                    < probationRing.getCapacity() / CORRELATION_DIVISOR);
-    return ignored ? flags : flags + USE_UNIT;
-  }
-
-  private int allocateEntry(int size, boolean reused) {
-    secondChanceCount = 0;
-    boolean spare =
-        mainRing.getCapacity() - indexedMainBytes > mainRing.getCapacity() / SPARE_DIVISOR;
-    return reused || spare || size > probationRing.getCapacity() / CORRELATION_DIVISOR
-        ? allocateMainEntry(size)
-        : probationRing.allocateEntry(size);
-  }
-
-  private int allocateMainEntry(int size) {
-    indexedMainBytes += size;
-    return mainRing.allocateEntry(size);
-  }
-
-  private int evictFromMain(int offset) {
-    int size = getField(offset, SIZE_OFFSET);
-    int flags = getField(offset, FLAGS_OFFSET);
-    if (tryKeepEntry(flags)) {
-      moveEntry(offset, mainRing.claimHead(size), flags - USE_UNIT);
-    } else if ((flags & INDEXED_FLAG) != 0) {
-      removeFromIndex(offset);
-    }
-    return size;
-  }
-
-  private int evictFromProbation(int offset) {
-    int size = getField(offset, SIZE_OFFSET);
-    int flags = getField(offset, FLAGS_OFFSET);
-    if (tryKeepEntry(flags)) {
-      moveEntry(offset, allocateMainEntry(size), flags & ~USE_MASK);
-    } else if ((flags & INDEXED_FLAG) != 0) {
-      long indexKey = memory.get(JAVA_LONG, offset);
-      ghosts[getGhostIndex(indexKey)] = (int) indexKey;
-      removeFromIndex(offset);
-    }
-    return size;
-  }
-
-  private boolean tryKeepEntry(int flags) {
-    return (flags & USE_MASK) != 0
-        && (flags & TYPE_FLAGS) != 0
-        && secondChanceCount++ < MAX_SECOND_CHANCES;
-  }
-
-  private void moveEntry(int offset, int newOffset, int newFlags) {
-    MemorySegment.copy(memory, offset, memory, newOffset, getField(offset, SIZE_OFFSET));
-    setFlags(newOffset, newFlags);
-    offsets.put(memory.get(JAVA_LONG, newOffset), newOffset);
-  }
-
-  private void removeFromIndex(int offset) {
-    offsets.remove(memory.get(JAVA_LONG, offset));
-    setFlags(offset, 0);
-    if (mainRing.containsOffset(offset)) {
-      indexedMainBytes -= getField(offset, SIZE_OFFSET);
-    }
-  }
-
-  private int getGhostIndex(long indexKey) {
-    return Math.floorMod(HashCommon.mix(indexKey), ghosts.length);
-  }
-
-  private void setFlags(int offset, int flags) {
-    memory.set(JAVA_INT, offset + FLAGS_OFFSET, flags);
+  /** The result has a patch only if its body is compressed. */
+  private Copy copyEntry(int offset) {
+    return new Copy(
+        readMetadata(offset),
+        entries.copyPart(offset, Part.BODY),
+        entries.hasAnyFlag(offset, COMPRESSED_FLAG) ? readPatch(offset) : null,
+        entries.isHot(offset));
   }
 
   private KeyMetadata readMetadata(int offset) {
-    int metadataOffset = offset + HEADER_BYTES + getField(offset, KEY_LENGTH_OFFSET);
-    return KeyMetadata.readFrom(
-        new ByteReader(copyBytes(metadataOffset, getField(offset, METADATA_LENGTH_OFFSET))));
-  }
-
-  private KeyState readState(int offset) {
-    boolean large = (getField(offset, FLAGS_OFFSET) & LARGE_FLAG) != 0;
-    return new KeyState(readMetadata(offset), large ? null : copyRecord(offset));
+    return KeyMetadata.readFrom(new ByteReader(entries.copyPart(offset, Part.METADATA)));
   }
 
   private BasePatch readPatch(int offset) {
-    int patchOffset = getRecordOffset(offset) + getField(offset, RECORD_LENGTH_OFFSET);
-    return new BasePatch(
-        getField(offset, BASE_ID_OFFSET),
-        copyBytes(patchOffset, getField(offset, PATCH_LENGTH_OFFSET)));
-  }
-
-  private byte[] copyRecord(int offset) {
-    return copyBytes(getRecordOffset(offset), getField(offset, RECORD_LENGTH_OFFSET));
-  }
-
-  private int getRecordOffset(int offset) {
-    return offset
-        + HEADER_BYTES
-        + getField(offset, KEY_LENGTH_OFFSET)
-        + getField(offset, METADATA_LENGTH_OFFSET);
-  }
-
-  private int getField(int offset, int fieldOffset) {
-    return memory.get(JAVA_INT, offset + fieldOffset);
-  }
-
-  private byte[] copyBytes(int offset, int length) {
-    byte[] bytes = new byte[length];
-    MemorySegment.copy(memory, JAVA_BYTE, offset, bytes, 0, length);
-    return bytes;
-  }
-
-  /** Returns the offset after the copy. */
-  private int writeBytes(byte[] bytes, int offset) {
-    MemorySegment.copy(bytes, 0, memory, JAVA_BYTE, offset, bytes.length);
-    return offset + bytes.length;
+    return new BasePatch(entries.getBaseId(offset), entries.copyPart(offset, Part.PATCH));
   }
 }

@@ -19,7 +19,7 @@ public final class RecordCache implements AutoCloseable {
   private static final int MIN_SHARD_COUNT = 64;
   private static final long MAX_SHARD_BYTES = 64 << 20;
 
-  /** Large records take this part of the capacity on the heap: under a tenth of the heap. */
+  /** Large records take this part of the capacity on the heap: at most a seventh of the heap. */
   private static final int LARGE_RECORD_DIVISOR = 8;
 
   private static final LibcFunction MALLOC =

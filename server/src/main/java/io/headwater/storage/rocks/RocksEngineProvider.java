@@ -176,6 +176,11 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   @Override
+  public long getWriteBufferBytes() {
+    return budget.getWriteBufferBytes();
+  }
+
+  @Override
   public void runFinalWrites(List<Runnable> writes) {
     closing = true;
     runInParallel(writes, RocksEngineProvider::runWrites);

@@ -119,7 +119,9 @@ class CacheShardTest {
       Key key = createKey(keyId);
       if (!shard.containsState(OWNER, key)) {
         missCount++;
-        putRecord(shard, key, new byte[RECORD_BYTES]);
+        byte[] incompressibleRecord = new byte[RECORD_BYTES];
+        new Random(keyId).nextBytes(incompressibleRecord);
+        putRecord(shard, key, incompressibleRecord);
       }
       assertThat(shard.getRecord(OWNER, key)).hasSize(RECORD_BYTES);
     }

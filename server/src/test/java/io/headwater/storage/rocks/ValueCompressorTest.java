@@ -3,6 +3,7 @@ package io.headwater.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.binary.ZstdFrames;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ValueCompressorTest {
   private static final int[] BOUNDARY_LENGTHS = {
-    4, ValueCompressor.MIN_VALUE_BYTES, ValueCompressor.MAX_VALUE_BYTES
+    4, ZstdFrames.MIN_VALUE_BYTES, ZstdFrames.MAX_VALUE_BYTES
   };
 
   static IntStream listSeeds() {
