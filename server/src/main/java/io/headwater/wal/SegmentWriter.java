@@ -30,6 +30,8 @@ final class SegmentWriter {
 
   private static final int WRITE_BYTES = 1 << 20;
 
+  private static final byte[] EMPTY_PAGE = new byte[4096];
+
   /** After a smaller batch the next sync starts at once, so light load has no added latency. */
   private static final int MIN_FRAMES_FOR_DELAY = 4;
 
@@ -49,6 +51,7 @@ final class SegmentWriter {
   private Disk.@Nullable File file;
   private int fileSegment;
   private boolean fileRenamed;
+  private long initialFileBytes;
   private int syncedOffset;
   private int preparedSegment;
   private boolean closed;
@@ -197,8 +200,9 @@ final class SegmentWriter {
   private int writeFrames(Disk.File target) {
     buffer.clear();
     if (syncedOffset == 0) {
+      initialFileBytes = target.getSize();
       SegmentFormat.writeHeader(
-          buffer, fileSegment, new SegmentFormat.Header(runId, target.getSize()));
+          buffer, fileSegment, new SegmentFormat.Header(runId, initialFileBytes));
     }
     int offset = syncedOffset;
     for (Frame frame : unsyncedFrames) {
@@ -215,7 +219,12 @@ final class SegmentWriter {
 
   private int writeBuffer(Disk.File target, int offset) {
     int length = buffer.getLength();
-    target.write(offset, buffer.getBuffer(), length);
+    // Before it wrote a part of an uncached page, the kernel would read that page from the disk.
+    int paddingBytes = Math.floorMod(-(offset + length), EMPTY_PAGE.length);
+    if (offset + length + paddingBytes <= initialFileBytes) {
+      buffer.writeBytes(EMPTY_PAGE, 0, paddingBytes);
+    }
+    target.write(offset, buffer.getBuffer(), buffer.getLength());
     buffer.clear();
     if (length > 4 * WRITE_BYTES) {
       buffer = new ByteWriter();
