@@ -38,6 +38,9 @@ public final class Request {
   @Nullable Runnable timeoutHandler;
   @Nullable Arguments arguments;
 
+  /** For {@link SlotTraffic}. */
+  long receivedBytes;
+
   private long receivedNanos;
   private ReplyWriter reply;
   private long argumentBytes;
@@ -73,6 +76,12 @@ public final class Request {
   /** Takes over {@code bytes} that the caller has charged to the connection. */
   public void addArgumentBytes(long bytes) {
     argumentBytes += bytes;
+  }
+
+  /** Adds the queued commands of a transaction, whose memory stands for their size. */
+  public void addQueuedBytes(long bytes) {
+    addArgumentBytes(bytes);
+    receivedBytes += bytes;
   }
 
   public long getChargedReplyBytes() {

@@ -25,7 +25,7 @@ public final class SlotTraffic {
     private final long[] fields = new long[Slots.SLOT_COUNT * FIELD_COUNT];
 
     public void recordRequest(int slot, Request request) {
-      fields[slot * FIELD_COUNT + BYTES_RECEIVED] += computeRequestBytes(request);
+      fields[slot * FIELD_COUNT + BYTES_RECEIVED] += request.receivedBytes;
       fields[slot * FIELD_COUNT + BYTES_SENT] += request.getReply().getLength();
     }
 
@@ -55,12 +55,11 @@ public final class SlotTraffic {
         .sum();
   }
 
-  /** Of a transaction, only the memory of its commands is known. */
-  private static long computeRequestBytes(Request request) {
-    Arguments arguments = request.getArguments();
-    if (arguments == null || arguments.getCount() == 1) {
-      return request.getArgumentBytes();
-    }
+  /**
+   * Returns the size of {@code arguments} in RESP. Call it when they are parsed: at the request's
+   * end, their cache misses took 4% of a pipelined read.
+   */
+  static long computeRequestBytes(Arguments arguments) {
     long byteCount = computeHeaderBytes(arguments.getCount());
     for (int index = 0; index < arguments.getCount(); index++) {
       int length = arguments.getBytes(index).length;

@@ -420,6 +420,7 @@ public final class SocketConnection extends ChannelInboundHandlerAdapter impleme
     memoryWait = Duration.ZERO;
     Request request = addRequest(parser.getRequestBytes(), nowNanos);
     request.arguments = arguments;
+    request.receivedBytes = SlotTraffic.computeRequestBytes(arguments);
     handler.handleRequest(request, arguments);
     return true;
   }

@@ -33,7 +33,7 @@ final class TransactionMemory {
 
   /** Lets {@code request} release all entries when it ends. */
   void transferEntries(Request request) {
-    request.addArgumentBytes(chargedBytes);
+    request.addQueuedBytes(chargedBytes);
     chargedBytes = 0;
   }
 
