@@ -1,6 +1,6 @@
 package io.headwater.node;
 
-import com.github.luben.zstd.util.Native;
+import com.github.luben.zstd.Zstd;
 import io.headwater.config.ConfigException;
 import io.headwater.script.LuaLibrary;
 import io.netty.channel.epoll.Epoll;
@@ -25,7 +25,9 @@ final class NativeLibraries {
       System.getProperties().putIfAbsent("io.netty.native.workdir", dataDirectory.toString());
     }
     try {
-      Native.load();
+      // This call binds all of zstd's functions. Later they could resolve to the older copy that
+      // RocksDB exports.
+      var _ = Zstd.compressBound(0);
       LuaLibrary.loadLibrary(executable ? temporaryDirectory : dataDirectory);
     } catch (LinkageError e) {
       throw new ConfigException(
