@@ -158,7 +158,8 @@ final class AdaptiveRateLimiter {
     overloaded =
         saturated
             && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
-            && baseline.getNanos() <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
+            && baseline.getLastMeasuredNanos()
+                <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
     if (!probing && isWorking()) {
       adjustRate(saturated || followerOverloaded, Math.max(periodRate, measuredBytesPerSecond));
     } else if (baseline.getNanos() > MAX_LATENCY_PER_BASELINE * previousBaselineNanos) {

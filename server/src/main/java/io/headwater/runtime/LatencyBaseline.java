@@ -36,7 +36,12 @@ final class LatencyBaseline {
   private int resultLifetimePeriods = MIN_RESULT_LIFETIME_PERIODS;
 
   long getNanos() {
-    return remainingResultPeriods > 0 ? Math.max(idleNanos, probedNanos) : idleNanos;
+    return remainingResultPeriods > 0 ? getLastMeasuredNanos() : idleNanos;
+  }
+
+  /** Like {@link #getNanos}, but includes an expired result of the current work. */
+  long getLastMeasuredNanos() {
+    return Math.max(idleNanos, probedNanos);
   }
 
   /** A sample that is not {@code idle} can only lower the baseline. */
@@ -72,7 +77,7 @@ final class LatencyBaseline {
 
   /** Call this when the background work has ended. */
   void resetProbes() {
-    remainingResultPeriods = 0;
+    probedNanos = 0;
     resultLifetimePeriods = MIN_RESULT_LIFETIME_PERIODS;
   }
 }

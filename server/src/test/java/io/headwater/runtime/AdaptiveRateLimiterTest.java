@@ -161,6 +161,18 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void nodeThatStayedSlowAtTheLowestRateReportsNoOverloadWhenItProbesAgain() {
+    runSeconds(60, 2, false);
+    saturated = true;
+    runSeconds(3, 50, true);
+
+    for (int period = 0; period < 600; period++) {
+      runPeriod(50, LINK_RATE / 10);
+      assertThat(limiter.isOverloaded()).isFalse();
+    }
+  }
+
+  @Test
   void waitingThreadsDoNotAllStartAtOnce() {
     runSeconds(60, 2, false);
     for (int count = 0; count < 20; count++) {
