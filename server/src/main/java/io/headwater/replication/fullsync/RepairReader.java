@@ -14,6 +14,7 @@ import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.storage.PartitionView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,13 +57,8 @@ record RepairReader(
 
   /** Returns the repairs of {@code keys} for a sink that holds {@code keyVersions}. */
   Repairs readRepairs(List<Key> keys, List<SinkKeyVersion> keyVersions) {
-    Map<Key, @Nullable KeyState> states = new HashMap<>();
-    view.loadStates(
-        keys.stream().filter(key -> !hasCachedDelta(key)).toList(), states, MAX_REPAIR_BYTES);
     var sinkRecords = new SinkRecords(view, retained);
-    if (method != Method.WHOLE) {
-      prefetchSinkRecords(sinkRecords, keys, keyVersions, states);
-    }
+    Map<Key, @Nullable KeyState> states = loadStates(keys, keyVersions, sinkRecords);
     SortedMap<Integer, Statement> repairs = new TreeMap<>();
     long recordBytes = 0;
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
@@ -88,21 +84,38 @@ record RepairReader(
     return new Repairs(repairs, recordBytes);
   }
 
-  private void prefetchSinkRecords(
-      SinkRecords sinkRecords,
-      List<Key> keys,
-      List<SinkKeyVersion> keyVersions,
-      Map<Key, @Nullable KeyState> states) {
+  /** Reads the states of the keys without a cached delta, and what {@code sinkRecords} needs. */
+  private Map<Key, @Nullable KeyState> loadStates(
+      List<Key> keys, List<SinkKeyVersion> keyVersions, SinkRecords sinkRecords) {
+    List<Key> unreadKeys = new ArrayList<>();
+    List<Key> patchedKeys = new ArrayList<>();
+    List<Key> retainedKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
-      KeyState state = states.get(key);
-      if (state != null && state.record() != null) {
-        RepairCache.Entry cached = findCachedEntry(key, keyVersions.get(index));
-        sinkRecords.addKey(
-            key, state.metadata(), keyVersions.get(index), cached == null ? null : cached.base());
+      if (hasCachedDelta(key)) {
+        continue;
+      }
+      unreadKeys.add(key);
+      RepairCache.Entry cached = findCachedEntry(key, keyVersions.get(index));
+      if (cached != null && SinkRecords.isPatch(cached.base())) {
+        patchedKeys.add(key);
+      } else if (cached == null && !keyVersions.get(index).version().equals(Version.ZERO)) {
+        retainedKeys.add(key);
       }
     }
-    sinkRecords.prefetchRecords(MAX_REPAIR_BYTES);
+    Map<Key, @Nullable KeyState> states = new HashMap<>();
+    sinkRecords.loadBaseRecords(patchedKeys, states);
+    unreadKeys.removeIf(states::containsKey);
+    view.loadStates(unreadKeys, states, MAX_REPAIR_BYTES);
+    if (method != Method.WHOLE) {
+      retainedKeys.removeIf(
+          key -> {
+            KeyState state = states.get(key);
+            return state == null || state.record() == null;
+          });
+      sinkRecords.loadRetainedRecords(retainedKeys, MAX_REPAIR_BYTES);
+    }
+    return states;
   }
 
   private boolean hasCachedDelta(Key key) {

@@ -4,15 +4,15 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.Deltas;
 import io.headwater.link.Statement;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
+import io.headwater.storage.MetadataRow;
 import io.headwater.storage.PartitionView;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,6 @@ final class SinkRecords {
 
   private final PartitionView view;
   private final @Nullable PartitionView retained;
-  private final List<Key> patchedKeys = new ArrayList<>();
-  private final List<Key> retainedKeys = new ArrayList<>();
   private final Map<Key, byte @Nullable []> baseRecords = new HashMap<>();
   private final Map<Key, @Nullable KeyState> retainedStates = new HashMap<>();
 
@@ -38,21 +36,34 @@ final class SinkRecords {
     this.retained = retained;
   }
 
-  /** Announces a call of {@link #findRecord}, for a key whose metadata is now {@code current}. */
-  void addKey(Key key, KeyMetadata current, SinkKeyVersion held, @Nullable Statement sentBase) {
-    if (sentBase == null && !held.version().equals(Version.ZERO)) {
-      retainedKeys.add(key);
-    } else if (isPatch(sentBase) && current.recordBytes() <= MAX_PREFETCHED_RECORD_BYTES) {
-      patchedKeys.add(key);
+  /**
+   * Reads the base records of {@code keys} in parallel, except for large ones, and puts the current
+   * states that they yield into {@code states}.
+   */
+  void loadBaseRecords(List<Key> keys, Map<Key, @Nullable KeyState> states) {
+    Iterator<@Nullable MetadataRow> allRows = view.mapMetadataRows(keys, row -> row).iterator();
+    Map<Key, MetadataRow> rows = new LinkedHashMap<>();
+    for (Key key : keys) {
+      MetadataRow row = allRows.next();
+      if (row != null
+          && row.hasPatch()
+          && row.metadata().recordBytes() <= MAX_PREFETCHED_RECORD_BYTES) {
+        rows.put(key, row);
+      }
     }
+    Iterator<byte @Nullable []> bases = view.getBaseRecords(List.copyOf(rows.keySet())).iterator();
+    rows.forEach(
+        (key, row) -> {
+          byte[] base = bases.next();
+          baseRecords.put(key, base);
+          states.put(key, row.assembleState(key, base));
+        });
   }
 
-  /** Reads what the announced keys need in parallel, since little of it is cached. */
-  void prefetchRecords(long maxBytes) {
-    Iterator<byte @Nullable []> records = view.getBaseRecords(patchedKeys).iterator();
-    patchedKeys.forEach(key -> baseRecords.put(key, records.next()));
+  /** Reads {@code keys} from the retained snapshot in parallel, since few of them are cached. */
+  void loadRetainedRecords(List<Key> keys, long maxBytes) {
     if (retained != null) {
-      retained.loadStates(retainedKeys, retainedStates, maxBytes);
+      retained.loadStates(keys, retainedStates, maxBytes);
     }
   }
 
@@ -70,7 +81,7 @@ final class SinkRecords {
         : null;
   }
 
-  private static boolean isPatch(@Nullable Statement sentBase) {
+  static boolean isPatch(@Nullable Statement sentBase) {
     return sentBase != null && sentBase.kind() == Statement.Kind.DELTA;
   }
 
