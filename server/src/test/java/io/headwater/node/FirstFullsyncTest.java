@@ -20,6 +20,18 @@ class FirstFullsyncTest {
 
   @Test
   void onePartitionFillsALinkWithALongRoundTrip() {
+    assertThat(measureUtilization()).isGreaterThan(0.9);
+  }
+
+  /** One chunk at a time would use at most 30% of the link. */
+  @Test
+  void slowReadsOfOnePartitionOverlap() {
+    deployment.hosts.get("a-1").process.setBackgroundDelay(Duration.ofMillis(25));
+
+    assertThat(measureUtilization()).isGreaterThan(0.8);
+  }
+
+  private double measureUtilization() {
     deployment.crashNode("b-1");
     writeRandomValues();
     var link = new SimulatedBottleneck(deployment.simulator, LINK_BYTES_PER_SECOND);
@@ -31,9 +43,9 @@ class FirstFullsyncTest {
 
     deployment.simulator.runFor(Duration.ofSeconds(3));
 
-    assertThat((link.getTransferredBytes() - startBytes) / 3.0 / LINK_BYTES_PER_SECOND)
-        .isGreaterThan(0.9);
+    long byteCount = link.getTransferredBytes() - startBytes;
     sites.assertConvergence();
+    return byteCount / 3.0 / LINK_BYTES_PER_SECOND;
   }
 
   private void writeRandomValues() {

@@ -37,6 +37,7 @@ public final class SimulatedProcess {
   private LongSupplier driftNanos = () -> 0;
   private long syncDelayNanos;
   private long backgroundBytesPerSecond;
+  private long backgroundDelayNanos;
   private boolean backgroundStopped;
   private boolean paused;
   private boolean crashed;
@@ -121,6 +122,11 @@ public final class SimulatedProcess {
     backgroundBytesPerSecond = bytesPerSecond;
   }
 
+  /** Delays each background task that has no rate limit, as a slow disk or busy CPUs would. */
+  public void setBackgroundDelay(Duration delay) {
+    backgroundDelayNanos = delay.toNanos();
+  }
+
   /** Returns a new simulated thread. */
   public Scheduler createScheduler() {
     return new SimulatedScheduler(0);
@@ -151,7 +157,7 @@ public final class SimulatedProcess {
     }
     return task ->
         runAfterNanos(
-            drawDelayNanos() + random.nextLong(2_000_000),
+            backgroundDelayNanos + drawDelayNanos() + random.nextLong(2_000_000),
             () -> {
               if (!backgroundStopped) {
                 simulator.addToTrace(task.getAsLong());
