@@ -42,6 +42,19 @@ With 196 bytes available per write and the stream still using 27, catch-up takes
 `bytes / (196 - 27)` of the cut. For `sessions` that is calculated as 0.16 by replay and 0.11 with retained
 records, if the link is the only limit.
 
+## The entropy
+
+Temporary counters in the arithmetic coder, for the repair of 2.4 million `sessions` writes by 20,000 players with exact bases, in bytes per missed write.
+The last row is counted from the generator's random choices; the figure for the deltas is rough.
+
+| | Matches: identifiers | Numbers | Names | Deltas | Keys | Versions | Checksums | Total |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Coded | 7.5 | 4.0 | 1.5 | 4.3 | 1.0 | 0.4 | 0.3, now none | 19.1 |
+| Entropy | 7.0 | 4.0 | 1.2 | 3.8 | 1.0 | 0.3 | 0 | 17.3 |
+
+The codec is thus within 9% of the entropy, and no single model could gain over 3%. Most of that needs the base record or the key in the link's decoder, which has neither, so no model was changed.
+With 2.4 bytes of live writes, 18.8 bytes take 130 s after a 20-minute cut, and the entropy would take 121 s. Only sending once for both sinks can halve that, and it needs a link between them.
+
 ## Signature size
 
 Forward + reverse bytes per key, by block length as a multiple of the square root of the record length.

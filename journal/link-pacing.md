@@ -141,3 +141,18 @@ oscillated, and a drain paused for its last peak although the windows had shrunk
 | Half of its excess over the target removed | 4 | 679 ms |
 | At most 1.4 times the target | 1 | Fairness of 0.58; it shortens ordinary drains too |
 | **At most 1.5 times the target** | 5 | The same p99 in 8 seeds |
+
+## Oscillation on a slow link
+
+`FullsyncCostTest` allows a live write 1 s on 50 KB/s, and failed in 2 of 10 seeds once repairs were a few bytes smaller. A trace showed the window at 32 KB
+where 19 KB was right, for a second at a time. A sample with fewer bytes in flight counted as a sender that does not fill its window, although it only came from the smaller window of a round trip earlier.
+
+Cells are the slowest live write in 12 seeds, and the p99 delay of `saturatedReverseDirectionDoesNotSlowTheSource` in 12 seeds, whose limit is 650 ms.
+
+| Rule | Slowest write, ms | p99 delay, ms | Seeds above 650 |
+|---|---|---|--:|
+| Before | Over 1,000 | 511 to 711 | 1 |
+| With a queue, follow every sample | 930 | 571 to 1,023 | 7 |
+| With a queue, keep at most 1.15 times the sample's result | Over 1,000 | 559 to 795 | 1 |
+| End the fast growth at an eighth of the target instead of a quarter | 910 | 555 to 691 | 1 |
+| **The last two together** | 860 | 539 to 683 | 1 |

@@ -56,6 +56,29 @@ builds they waited for 30 to 50 s. That is not fixed. Withholding the credit for
 Without the condition of a full link, the credit was at first too large for many throttled partitions: in `CatchUpTest`'s scenario with 64, live writes waited for up to 3.7 s. Only sent repairs earn credit now.
 The wait is at most 1.3 s in eight seeds, and that catch-up takes 19.4 to 20.6 s instead of 17.4 to 18.9. The scenario with 3,000 writes/s still takes 36 s, at 22.8 bytes per missed write; with signatures only it takes 45 s.
 
+## Sending the sink's patch
+
+Store format 3 keeps a record as a base and a patch, and a sink that has applied the same deltas has the same base. A request now has one byte of the source's
+base identifier for each patched key. If it matches, the sink sends its patch, which is in the metadata row, and reads no record. The source applies it to its own base
+and gets an exact delta. The reply also has the checksum of the sink's record, so an exact repair needs none of its own: 3.8 bytes per key move to the idle direction.
+
+`CatchUpScenario nodes=1 partitions=8 writes_per_second=1500 queue=256KiB memory=1GiB`, seed 1. Bytes are gross, per missed write and sink.
+
+| Workload | Build | Catch-up, s | Link use | Forward | Reverse |
+|---|---|--:|--:|--:|--:|
+| `players=12500` | Before | 18.5 | 94% | 28.2 | 6.8 |
+| | Patches | 15.9 | 94% | 24.3 | 4.2 |
+| `writers=UNIFORM players=200000 cut_seconds=40` | Before | 30.5 | 73% | 109.4 | 143.2 |
+| | Patches | 10.2 | 92% | 45.9 | 6.3 |
+
+By the codec's counters, the checksums alone are 0.3 of the first gain and 3.8 of the second. Signatures had filled the reverse direction with `uniform`.
+
+**Limits.** The bases differ if the source has rewritten the key's base during the cut, or if the sink got the key by a first fullsync or rewrote its base in a repair.
+Such a key uses records or signatures as before, until both sites next write it whole. Two ways to align the bases again were not built: a flag in the stream for each
+rewrite at the source, and a rewrite threshold that depends on the record's hash.
+
+Rejected on paper: sending the source's patch without a reply. It repeats every edit since the base, and has literals where a delta has differences.
+
 ## Once for both sinks
 
 The source keeps sent records and finished deltas in one bounded cache per node. The sink that trails sends no record for those
