@@ -59,8 +59,9 @@ final class RepairSender {
   private static final Duration READ_AHEAD_PERIOD = Duration.ofMillis(1500);
 
   /**
-   * While the link has spare capacity, a session reads this many chunks at once. With one, each
-   * wait for the disk or for another thread would add to its time (journal/repair-pipeline.md).
+   * If the link sends faster than it reads, a session reads this many chunks at once. With one,
+   * each wait for the disk or for another thread would add to its time
+   * (journal/repair-pipeline.md).
    */
   private static final int MAX_LOADING_CHUNKS = 4;
 
@@ -151,6 +152,7 @@ final class RepairSender {
   private long lastRequestId;
   private int loadingCount;
   private long loadingBytes;
+  private double meanLoadSeconds;
   private boolean awaitingAdmission;
 
   RepairSender(
@@ -325,10 +327,12 @@ final class RepairSender {
    * for longer.
    */
   private boolean allowsConcurrentLoad(Chunk chunk) {
+    SiteLink link = window.getLink();
+    double loadingLinkSeconds = loadingBytes * linkBytesPerRecordByte / link.getBytesPerSecond();
     return loadingCount < MAX_LOADING_CHUNKS
         && loadingBytes + getChunkBytes(chunk) <= 2L * MAX_LOADING_CHUNKS * MAX_CHUNK_BYTES
         && !stream.isFrozen()
-        && !window.getLink().isLinkLimited()
+        && (!link.isLinkLimited() || loadingLinkSeconds < meanLoadSeconds)
         && !window.getScope().isThrottled();
   }
 
@@ -367,7 +371,8 @@ final class RepairSender {
   }
 
   private void loadChunk(Request request, List<SinkMessage.SinkKeyVersion> keyVersions) {
-    recentLoadNanos.add(context.getNanoTime());
+    long loadStartNanos = context.getNanoTime();
+    recentLoadNanos.add(loadStartNanos);
     request.bases.releaseBases();
     Chunk chunk = request.chunk;
     long listedBytes = getChunkBytes(chunk);
@@ -406,6 +411,8 @@ final class RepairSender {
               }
             },
             repairs -> {
+              meanLoadSeconds +=
+                  ((context.getNanoTime() - loadStartNanos) / 1e9 - meanLoadSeconds) / 4;
               // The records may have grown since they were listed.
               memory.chargeBytes(repairs.recordBytes());
               memory.releaseBytes(listedBytes);
