@@ -35,6 +35,13 @@ final class AdaptiveRateLimiter {
    */
   private static final int MAX_HEALTHY_MULTIPLE = 3;
 
+  /**
+   * Above this multiple of the target, requests are slow whatever their baseline, and the node
+   * counts as saturated. Its queues are then full, so more work lowers its throughput instead of
+   * raising its latency.
+   */
+  private static final int OVERLOAD_MULTIPLE = 50;
+
   /** Background work counts as idle below this share of the minimum rate. */
   private static final double IDLE_SHARE = 0.25;
 
@@ -153,7 +160,7 @@ final class AdaptiveRateLimiter {
     measuredBytesPerSecond += (periodRate - measuredBytesPerSecond) / 3;
     latencyNanos = periodLatencyNanos;
     boolean probing = baseline.isProbing();
-    long previousBaselineNanos = baseline.getNanos();
+    double previousSlowNanos = getSlowNanos();
     baseline.recordPeriod(latencyNanos);
     overloaded =
         saturated
@@ -161,8 +168,11 @@ final class AdaptiveRateLimiter {
             && baseline.getLastMeasuredNanos()
                 <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
     if (!probing && isWorking()) {
-      adjustRate(saturated || followerOverloaded, Math.max(periodRate, measuredBytesPerSecond));
-    } else if (baseline.getNanos() > MAX_LATENCY_PER_BASELINE * previousBaselineNanos) {
+      adjustRate(
+          saturated || followerOverloaded || latencyNanos > getOverloadNanos(),
+          Math.max(periodRate, measuredBytesPerSecond));
+    } else if (getSlowNanos() > MAX_LATENCY_PER_BASELINE * previousSlowNanos
+        && latencyNanos <= getSlowNanos()) {
       // The probe has shown that the work did not cause the slow requests.
       bytesPerSecond = getMinBytesPerSecond();
     }
@@ -179,9 +189,14 @@ final class AdaptiveRateLimiter {
   }
 
   private double getSlowNanos() {
-    return Math.max(
+    return Math.clamp(
+        MAX_LATENCY_PER_BASELINE * baseline.getNanos(),
         (double) limits.targetReadLatency().toNanos(),
-        MAX_LATENCY_PER_BASELINE * baseline.getNanos());
+        getOverloadNanos());
+  }
+
+  private double getOverloadNanos() {
+    return (double) OVERLOAD_MULTIPLE * limits.targetReadLatency().toNanos();
   }
 
   private double getMinBytesPerSecond() {

@@ -173,6 +173,13 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void catchUpYieldsOnANodeWhoseQueuesAreFullAnyway() {
+    runSeconds(60, 500, false);
+
+    assertThat(measureMeanRate(60, _ -> 500)).isLessThan(LIMITS.minBytesPerSecond() / 7.0);
+  }
+
+  @Test
   void waitingThreadsDoNotAllStartAtOnce() {
     runSeconds(60, 2, false);
     for (int count = 0; count < 20; count++) {
