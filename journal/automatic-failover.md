@@ -31,3 +31,11 @@ Without any one of its seven rules, Spin finds two writers. `RemovedRuleTest` re
 
 Reading found one fault that 150 seeds had not: a large value on a slow link delays the lease requests behind it, and the sinks replaced a healthy source.
 A site now abstains while the source's data occupies its link. The source still refuses writes meanwhile; only a second connection would avoid that.
+With all rules, it finds no violation in 33 million states (two promotions, three rounds) and 29 million (two rounds and a lost disk). Three promotions exceeded its memory.
+
+`check --set replication.failover=automatic`, with nine nodes and the default timeout of 10 s, measured the time from the cut to `/readyz?role=source`:
+
+| Host | Failovers, s | Other checks |
+|---|---|---|
+| 8 reserved CPUs, with forwarding | 11.5; 11.1; 11.2 | No violation |
+| 20 CPUs at a load of 100 to 180 | **15.6**; 12.7; 11.5 | No violation |

@@ -131,3 +131,9 @@ and after a change of source went back silently.
 
 A marker with writes is merged only after all listed sinks have passed it, so no member diverges by that. The history then grows while a member is absent.
 The price is paid by a removed site or a backup that is over 64 outages old: it lists the keys that have changed since.
+
+## Later batches
+
+| Seed | Verdict | Cause and change |
+|---|---|---|
+| 530002472 | Stall | A raise asked only the sites that were members when it began, and a forced addition had raised the majority since. It now asks the current members. |

@@ -17,6 +17,7 @@ import io.headwater.record.KeyState;
 import io.headwater.record.SlotGroups;
 import io.headwater.storage.KeyReads;
 import io.headwater.storage.Table;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,10 @@ public final class RepairFinisher {
    * The rows of {@code group} in {@code table}, of which those through {@code lastKey} are done.
    */
   private record Cursor(Table table, int group, @Nullable Key lastKey) {}
+
+  /** Consecutive rows of {@code group}; {@code last} tells whether no other follows. */
+  private record GroupRows(
+      int group, NavigableMap<Key, byte[]> values, long byteCount, boolean last) {}
 
   private final PartitionLeader leader;
   private final PendingState pending;
@@ -82,23 +87,23 @@ public final class RepairFinisher {
     }
   }
 
-  /** A group's rows are complete once the entry that ended its repair is applied. */
   private @Nullable Cursor findCursor() {
-    PartitionState evaluated = pending.getState();
-    PartitionState applied = leader.getReplica().getAppliedState();
-    Cursor rollback =
-        findCursor(
-            evaluated.undo().table().getTable(),
-            evaluated.undo().rollbackGroups() & applied.undo().rollbackGroups());
-    Cursor listing =
-        findCursor(
-            Table.DIVERGED_KEYS,
-            evaluated.divergence().listingGroups() & applied.divergence().listingGroups());
+    Cursor rollback = findCursor(pending.getState().undo().table().getTable());
+    Cursor listing = findCursor(Table.DIVERGED_KEYS);
     return rollback != null ? rollback : listing;
   }
 
-  /** A group is finished before the next begins, because its deletes may not be applied yet. */
-  private @Nullable Cursor findCursor(Table table, long groups) {
+  /** A group's rows are complete once the entry that ended its repair is applied. */
+  private long findGroups(Table table) {
+    PartitionState evaluated = pending.getState();
+    PartitionState applied = leader.getReplica().getAppliedState();
+    return table == Table.DIVERGED_KEYS
+        ? evaluated.divergence().listingGroups() & applied.divergence().listingGroups()
+        : evaluated.undo().rollbackGroups() & applied.undo().rollbackGroups();
+  }
+
+  private @Nullable Cursor findCursor(Table table) {
+    long groups = findGroups(table);
     Key lastKey = lastKeys.get(table);
     if (lastKey != null && SlotGroups.containsKey(groups, lastKey)) {
       return new Cursor(table, lastKey.getSlotGroup(), lastKey);
@@ -109,7 +114,34 @@ public final class RepairFinisher {
         : new Cursor(table, Long.numberOfTrailingZeros(groups), null);
   }
 
+  /** Proposes one entry, which continues in further groups of its table until it is full. */
   private void processPage(Cursor start) {
+    List<GroupRows> page = new ArrayList<>();
+    int keyCount = 0;
+    long byteCount = 0;
+    long remainingGroups = findGroups(start.table);
+    Cursor cursor = start;
+    while (true) {
+      GroupRows rows = readRows(cursor, MAX_ENTRY_KEYS - keyCount, MAX_ENTRY_BYTES - byteCount);
+      page.add(rows);
+      keyCount += rows.values.size();
+      byteCount += rows.byteCount;
+      remainingGroups &= ~SlotGroups.createMask(cursor.group);
+      if (!rows.last || remainingGroups == SlotGroups.NONE) {
+        break;
+      }
+      cursor = new Cursor(start.table, Long.numberOfTrailingZeros(remainingGroups), null);
+    }
+    awaitingMemory = !memory.tryReserve(keyCount, byteCount);
+    if (awaitingMemory) {
+      return;
+    }
+    page.forEach(rows -> processRows(start.table, rows));
+    commitEntry();
+    memory.cancelReservation();
+  }
+
+  private GroupRows readRows(Cursor start, int maxKeyCount, long maxBytes) {
     NavigableMap<Key, byte[]> rows = new TreeMap<>();
     long[] byteCount = {0};
     boolean[] last = {true};
@@ -121,32 +153,30 @@ public final class RepairFinisher {
         (key, value) -> {
           rows.put(key, value);
           byteCount[0] += estimateBytes(start.table, key, value);
-          last[0] = rows.size() < MAX_ENTRY_KEYS && byteCount[0] < MAX_ENTRY_BYTES;
+          last[0] = rows.size() < maxKeyCount && byteCount[0] < maxBytes;
           return last[0];
         });
-    awaitingMemory = !memory.tryReserve(rows.size(), byteCount[0]);
-    if (awaitingMemory) {
+    return new GroupRows(start.group, rows, byteCount[0], last[0]);
+  }
+
+  private void processRows(Table table, GroupRows rows) {
+    boolean listing = table == Table.DIVERGED_KEYS;
+    if (!rows.values.isEmpty()) {
+      pending.prefetchKeys(new KeyReads(List.copyOf(rows.values.keySet()), List.of()));
+      rows.values.forEach(listing ? this::listDivergedKey : this::restoreKey);
+      HashOrderedRows.deleteKeys(leader, table, rows.values.firstKey(), rows.values.lastKey());
+    }
+    if (!rows.last) {
+      lastKeys.put(table, rows.values.lastKey());
       return;
     }
-    boolean listing = start.table == Table.DIVERGED_KEYS;
-    if (!rows.isEmpty()) {
-      pending.prefetchKeys(new KeyReads(List.copyOf(rows.keySet()), List.of()));
-      rows.forEach(listing ? this::listDivergedKey : this::restoreKey);
-      HashOrderedRows.deleteKeys(leader, start.table, rows.firstKey(), rows.lastKey());
-    }
-    if (!last[0]) {
-      lastKeys.put(start.table, rows.lastKey());
-    } else {
-      lastKeys.remove(start.table);
-      PartitionState state = pending.getState();
-      long group = SlotGroups.createMask(start.group);
-      entry.setState(
-          listing
-              ? state.withDivergence(state.divergence().removeGroups(group))
-              : state.withUndo(state.undo().removeGroups(group)));
-    }
-    commitEntry();
-    memory.cancelReservation();
+    lastKeys.remove(table);
+    PartitionState state = pending.getState();
+    long group = SlotGroups.createMask(rows.group);
+    entry.setState(
+        listing
+            ? state.withDivergence(state.divergence().removeGroups(group))
+            : state.withUndo(state.undo().removeGroups(group)));
   }
 
   /** Returns the size of the records that the row {@code value} reads and writes. */
