@@ -2,6 +2,7 @@ package io.headwater.local;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import io.headwater.local.emulator.LinkConditions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,8 +39,9 @@ record DeploymentSettings(
         throw new IOException(
             "%s has format_version=%s; expected %d".formatted(file, version, FORMAT_VERSION));
       }
-      // Files of release 0.3.0 lack this list.
+      // Files of release 0.3.0 lack these fields.
       var _ = tree.withArray("/link/path_cuts");
+      tree.withObject("/layout").putIfAbsent("zone_count", IntNode.valueOf(0));
       return Json.MAPPER.treeToValue(tree, DeploymentSettings.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is invalid: " + e.getOriginalMessage(), e);

@@ -7,6 +7,7 @@ import io.headwater.config.NodeConfig;
 import io.headwater.local.emulator.Route;
 import io.headwater.runtime.CpuAssignment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,16 @@ class DeploymentConfigTest {
     assertThat(ports).hasSize(721).doesNotHaveDuplicates().allMatch(p -> p >= 7000 && p < 8000);
     assertThatThrownBy(() -> new DeploymentLayout(3, 56, 7000)).hasMessageContaining("nodes=56");
     assertThatThrownBy(() -> new DeploymentLayout(3, 3, 65500)).hasMessageContaining("base-port");
+  }
+
+  @Test
+  void loadsTheSettingsThatAnEarlierReleaseSaved(@TempDir Path directory) throws IOException {
+    try (var file = getClass().getResourceAsStream("deployment-0.3.0.json")) {
+      Files.copy(file, DeploymentSettings.getFile(directory));
+    }
+
+    assertThat(DeploymentSettings.load(directory).layout())
+        .isEqualTo(new DeploymentLayout(1, 1, 22800));
   }
 
   @Test
