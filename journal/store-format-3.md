@@ -1,6 +1,6 @@
 # Store format 3
 
-**Status: built, except for the range reads of section 2 and the splits of section 3.** Those need no further migration. One format serves paged collections, partition splits, followers that read nothing, small
+**Status: built, except for the splits of section 3,** which need no further migration. [Paged collections](paged-collections.md) replaced section 2, and sub-rows now have hashes of their own. One format serves paged collections, partition splits, followers that read nothing, small
 compactions, the index of recent changes and rolling upgrades. Classes are relative to `io.headwater`.
 
 | Problem in format 2 | Decision |
@@ -240,7 +240,6 @@ Each item only adds bytes that no existing row has, so `cluster_version` can int
 
 | Part | Settled and stored | Still to build |
 |---|---|---|
-| Paged collections | The suffix in row keys, indexes, undo rows, `Change` and transfers; its record hash; the leaf's count of sub-rows. `StoreModelTest` stores sub-rows. | Flag bit 4 of `KeyMetadata`; a suffix on the link; `Key.getOwner`; section 2. `KeyChangeLog` chains a key's sub-rows under one hash until it has its sorted map. |
 | Splits | The slot group as the first byte; the state row's group range and tombstone bytes per group | Section 3, with `PartitionMap`. Its version 1 is `Slots.getPartition`, and is what an absent map means, so nothing stores it yet. `StateRow` refuses a range below 64 groups. |
 
 The state row has no slot range, because a split never changes it.

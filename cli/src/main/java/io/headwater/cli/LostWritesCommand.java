@@ -97,16 +97,34 @@ final class LostWritesCommand {
       long count = 0;
       while (true) {
         for (JsonNode write : page.path("writes")) {
-          output.print(json ? (count == 0 ? "" : ",") + write : formatWrite(write, conflicts));
-          count++;
+          boolean continuation = ((ObjectNode) write).remove("continuation").asBoolean();
+          if (json) {
+            output.print(formatOpenWrite((ObjectNode) write, continuation, count == 0));
+          } else if (!continuation) {
+            output.print(formatWrite(write, conflicts));
+          }
+          count += continuation ? 0 : 1;
         }
         if (!page.has("next_cursor")) {
+          output.print(json && count > 0 ? "]}" : "");
           return count;
         }
         page =
             runOperation(
                 "/v1/lost-writes/list", options.put("cursor", page.path("next_cursor").asText()));
       }
+    }
+
+    /**
+     * Returns JSON that ends within the elements of {@code write}, which the next one may continue.
+     */
+    private static String formatOpenWrite(ObjectNode write, boolean continuation, boolean first) {
+      JsonNode elements = write.remove("elements_base64");
+      String text =
+          continuation
+              ? "," + elements.toString().substring(1)
+              : (first ? "" : "]},") + write.set("elements_base64", elements);
+      return text.substring(0, text.lastIndexOf(']'));
     }
 
     private String formatWrite(JsonNode write, boolean conflict) {

@@ -20,6 +20,7 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
    * One lost write.
    *
    * @param key printable ASCII, with other bytes as {@code \xNN}
+   * @param continuation see {@link UnresolvedWrite}
    * @param type the reply of {@code TYPE}: "none" for a delete
    * @param elementsBase64 see {@link RecordContents}
    */
@@ -32,6 +33,7 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
       boolean superseded,
       boolean quarantined,
       boolean uncertain,
+      boolean continuation,
       String type,
       @Nullable Instant expiresAt,
       List<byte[]> elementsBase64) {}
@@ -69,6 +71,7 @@ record LostWriteExport(List<Write> writes, @Nullable String nextCursor) {
         write.superseded(),
         write.quarantined(),
         write.uncertain(),
+        write.continuation(),
         contents.type(),
         expiryMillis == Records.NO_EXPIRY ? null : Instant.ofEpochMilli(expiryMillis),
         contents.elements());

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.collection.ValueType;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.nio.ByteBuffer;

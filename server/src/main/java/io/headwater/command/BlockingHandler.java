@@ -1,5 +1,9 @@
 package io.headwater.command;
 
+import io.headwater.collection.CollectionStore;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.PagedHeader;
+import io.headwater.collection.ValueType;
 import io.headwater.record.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +63,17 @@ public final class BlockingHandler implements DataHandler {
   /** Returns how many attempts {@code record} can answer. A wrong type fails any number. */
   public static int countElements(byte[] record) {
     ValueType type = ValueType.getTypeOf(record);
-    return type == ValueType.LIST || type == ValueType.SORTED_SET
-        ? new PackedCollection(type, null, record).getCount()
-        : Integer.MAX_VALUE;
+    if (type != ValueType.LIST && type != ValueType.SORTED_SET) {
+      return Integer.MAX_VALUE;
+    }
+    return PagedHeader.isHeader(record)
+        ? PagedHeader.decodeHeader(record).count()
+        : new PackedCollection(type, null, record).getCount();
+  }
+
+  /** Returns about how many bytes an attempt on {@code record} writes. */
+  public static int estimateWrittenBytes(byte[] record) {
+    return PagedHeader.isHeader(record) ? CollectionStore.MAX_PACKED_BYTES : record.length;
   }
 
   @Override

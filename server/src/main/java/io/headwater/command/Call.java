@@ -1,5 +1,10 @@
 package io.headwater.command;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionStore;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -35,7 +40,7 @@ final class Call extends Arguments {
   /** Returns the record of {@code key}, or null; fails if it is not of {@code type}. */
   byte @Nullable [] getRecord(Key key, ValueType type) {
     byte[] record = keyspace.getRecord(key);
-    if (record != null && Records.getType(record) != type.code) {
+    if (record != null && ValueType.getCodeOf(record) != type.code) {
       throw new CommandException(
           "WRONGTYPE Operation against a key holding the wrong kind of value");
     }
@@ -43,25 +48,32 @@ final class Call extends Arguments {
   }
 
   /** Returns the collection at {@code key}, which is empty if the key is absent. */
-  PackedCollection getCollection(Key key, ValueType type) {
-    return new PackedCollection(type, key, getRecord(key, type));
+  CollectionView getCollection(Key key, ValueType type) {
+    return CollectionStore.openCollection(keyspace, key, type, getRecord(key, type));
   }
 
-  /** Stores {@code collection} at {@code key}, or deletes the key if it is empty. */
-  void putCollection(Key key, CollectionBuilder collection) {
-    if (collection.getCount() == 0) {
-      keyspace.deleteRecord(key);
-    } else {
-      keyspace.putRecord(key, collection.createRecord(key));
-    }
+  /** Edits the collection at {@code key}, and returns its new count. An empty one is deleted. */
+  int applyEdit(Key key, CollectionEdit edit) {
+    return CollectionStore.applyEdit(keyspace, key, edit);
   }
 
   /**
-   * Replaces the first key with the temporary collection {@code result}, and replies with its size.
+   * Replaces the first key with {@code result}, without an expiry time, and replies with its size.
    */
   void storeResult(PackedCollection result) {
-    putCollection(getKey(), new CollectionBuilder(result).copyRange(0, result.getCount()));
+    CollectionStore.putCollection(keyspace, getKey(), result, Records.NO_EXPIRY);
     reply.writeInteger(result.getCount());
+  }
+
+  /** Stores at {@code key} a copy of the value that has {@code record} in the same slot. */
+  void putCopy(Key key, byte[] record) {
+    ValueType type = ValueType.getTypeOf(record);
+    if (type == ValueType.STRING) {
+      keyspace.putRecord(key, record);
+    } else {
+      CollectionView source = CollectionStore.openCollection(keyspace, key, type, record);
+      CollectionStore.putCollection(keyspace, key, source.packEntries(), source.expiryMillis);
+    }
   }
 
   /** Gives {@code record}, the first key's, a new expiry time. One in the past deletes the key. */
@@ -73,14 +85,8 @@ final class Call extends Arguments {
       confirmWrite();
     } else {
       // As in Valkey, an equal expiry time aborts the transactions that watch the key.
-      keyspace.putRecord(getKey(), replaceExpiry(record, expiryMillis));
+      keyspace.putRecord(getKey(), Records.replaceExpiry(record, expiryMillis));
     }
-  }
-
-  static byte[] replaceExpiry(byte[] record, long expiryMillis) {
-    int offset = Records.getPayloadOffset(record);
-    return Records.createRecord(
-        Records.getType(record), expiryMillis, record, offset, record.length - offset);
   }
 
   /** Notes that this command has found its effect on the first key already present. */

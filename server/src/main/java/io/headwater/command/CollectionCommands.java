@@ -1,23 +1,31 @@
 package io.headwater.command;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.IndexSet;
+import io.headwater.collection.SizeLimitException;
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.WorkMeter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What the commands on hashes, lists, sets and sorted sets have in common. */
 final class CollectionCommands {
-  /** Each page of a scan reads the whole record, so their number is kept near this. */
+  /**
+   * Each page of a scan reads the whole of a packed collection, so their number is kept near this.
+   */
   private static final int MAX_SCAN_PAGE_COUNT = 16;
 
   private static final int MIN_SCAN_PAGE_SIZE = 128;
   private static final long CURSOR_LIMIT = 1L << Integer.SIZE;
-  private static final Hasher64 CURSOR_HASHER = Hashing.xxh3_64();
+
+  private static final int EMPTY_STRING_BYTES = "$0\r\n\r\n".length();
+
+  /** The heap that {@link #chooseIndexes} needs for each index. */
+  private static final int CHOSEN_INDEX_BYTES = 15;
 
   private CollectionCommands() {}
 
@@ -39,12 +47,12 @@ final class CollectionCommands {
 
   /** Removes the members named from argument 2 on from a hash or set. */
   static void removeMembers(Call call, ValueType type) {
-    PackedCollection collection = call.getCollection(call.getKey(), type);
-    BitSet indexes = new BitSet();
+    CollectionView collection = call.getCollection(call.getKey(), type);
+    IndexSet indexes = new IndexSet();
     for (byte[] member : call.getRemaining(2)) {
-      int index = collection.searchMember(member);
+      int index = collection.findMember(member);
       if (index >= 0) {
-        indexes.set(index);
+        indexes.addIndex(index);
       }
     }
     call.reply.writeInteger(removeSelectedEntries(call, collection, indexes));
@@ -54,7 +62,7 @@ final class CollectionCommands {
    * Like {@link #removeEntries}, for a command whose reply states that the selected entries are
    * gone.
    */
-  static int removeSelectedEntries(Call call, PackedCollection collection, BitSet indexes) {
+  static int removeSelectedEntries(Call call, CollectionView collection, IndexSet indexes) {
     if (indexes.isEmpty()) {
       call.confirmWrite();
     }
@@ -62,11 +70,11 @@ final class CollectionCommands {
   }
 
   /** Removes {@code indexes} from the first key's {@code collection} and returns their number. */
-  static int removeEntries(Call call, PackedCollection collection, BitSet indexes) {
+  static int removeEntries(Call call, CollectionView collection, IndexSet indexes) {
     if (!indexes.isEmpty()) {
-      call.putCollection(call.getKey(), CollectionBuilder.removeEntries(collection, indexes));
+      call.applyEdit(call.getKey(), new CollectionEdit(collection, indexes));
     }
-    return indexes.cardinality();
+    return indexes.getCount();
   }
 
   /**
@@ -74,25 +82,26 @@ final class CollectionCommands {
    * changes between pages neither skip nor repeat the other members.
    */
   static void scanEntries(Call call, ValueType type) {
-    long start = ScanOptions.parseCursor(call, 2);
-    PackedCollection collection = call.getCollection(call.getKey(), type);
+    long start = Math.min(CURSOR_LIMIT, ScanOptions.parseCursor(call, 2));
+    CollectionView collection = call.getCollection(call.getKey(), type).getMemberIndex();
     int count = collection.getCount();
     // Valkey ignores the options if the key is absent.
     ScanOptions options = new ScanOptions(call, count == 0 ? call.getCount() : 3, type);
-    long pageSize =
-        Math.max(options.count, Math.max(MIN_SCAN_PAGE_SIZE, count / MAX_SCAN_PAGE_COUNT));
-    long width = pageSize >= count ? CURSOR_LIMIT : CURSOR_LIMIT * pageSize / count;
+    long end = findScanEnd(collection, start, Math.max(options.count, MIN_SCAN_PAGE_SIZE));
+    int firstIndex = collection.isPaged() ? collection.countBeforeCursor(start) : 0;
+    int endIndex = collection.isPaged() ? collection.countBeforeCursor(end) : count;
     IntArrayList page = new IntArrayList();
-    for (int index = 0; index < count; index++) {
+    for (int index = firstIndex; index < endIndex; index++) {
       byte[] member = collection.getMember(index);
-      long hash = CURSOR_HASHER.hashBytesToLong(member) >>> Integer.SIZE;
-      if (hash >= start && hash - start < width && options.matchesPattern(member)) {
+      long hash = CollectionView.computeCursor(member);
+      if (hash >= start && hash < end && options.matchesPattern(member)) {
+        requireElementCount(page.size());
         page.add(index);
       }
     }
     boolean withValues = type.entryWidth == 2 && !options.omitsValues;
     call.reply.writeArrayHeader(2);
-    call.reply.writeBulk(Long.toString(start >= CURSOR_LIMIT - width ? 0 : start + width));
+    call.reply.writeBulk(Long.toString(end >= CURSOR_LIMIT ? 0 : end));
     call.reply.writeArrayHeader(withValues ? 2L * page.size() : page.size());
     for (int index : page.toIntArray()) {
       collection.writeMember(index, call.reply);
@@ -104,6 +113,19 @@ final class CollectionCommands {
     }
   }
 
+  /** Returns the cursor about {@code pageSize} members after {@code start}. */
+  private static long findScanEnd(CollectionView collection, long start, long pageSize) {
+    int count = collection.getCount();
+    if (!collection.isPaged()) {
+      long size = Math.max(pageSize, count / MAX_SCAN_PAGE_COUNT);
+      return size >= count ? CURSOR_LIMIT : start + CURSOR_LIMIT * size / count;
+    }
+    long lastIndex = collection.countBeforeCursor(start) + pageSize - 1;
+    return lastIndex + 1 >= count
+        ? CURSOR_LIMIT
+        : CollectionView.computeCursor(collection.getMember((int) lastIndex)) + 1;
+  }
+
   /**
    * Runs {@code HRANDFIELD}, {@code SRANDMEMBER} or {@code ZRANDMEMBER}.
    *
@@ -111,7 +133,7 @@ final class CollectionCommands {
    */
   static void getRandomEntries(Call call, ValueType type, @Nullable String valuesOption) {
     if (call.getCount() == 2) {
-      PackedCollection collection = call.getCollection(call.getKey(), type);
+      CollectionView collection = call.getCollection(call.getKey(), type);
       int count = collection.getCount();
       call.reply.writeBulk(
           count == 0 ? null : collection.getMember(ThreadLocalRandom.current().nextInt(count)));
@@ -124,7 +146,7 @@ final class CollectionCommands {
     call.requireAtMost(
         valuesOption != null && call.getCount() > 3 && call.isKeyword(3, valuesOption) ? 4 : 3);
     boolean withValues = call.getCount() == 4;
-    PackedCollection collection = call.getCollection(call.getKey(), type);
+    CollectionView collection = call.getCollection(call.getKey(), type);
     int count = collection.getCount();
     int[] distinctIndexes = chooseIndexes(count, Math.max(0, requestedCount));
     long replyCount = requestedCount < 0 && count > 0 ? -requestedCount : distinctIndexes.length;
@@ -144,14 +166,20 @@ final class CollectionCommands {
 
   static void writeRange(
       ReplyWriter reply,
-      PackedCollection collection,
+      CollectionView collection,
       IndexRange range,
       boolean reversed,
       boolean withValues) {
+    requireElementCount(range.getLength());
     writeEntryListHeader(reply, range.getLength(), withValues);
     for (int offset = 0; offset < range.getLength(); offset++) {
       writeEntry(reply, collection, range.getIndex(offset, reversed), withValues);
     }
+  }
+
+  /** Refuses a reply of {@code count} strings that is too large even if they are empty. */
+  static void requireElementCount(long count) {
+    ReplyWriter.requireReplySize(count * EMPTY_STRING_BYTES);
   }
 
   private static void writeEntryListHeader(ReplyWriter reply, long count, boolean withValues) {
@@ -160,7 +188,7 @@ final class CollectionCommands {
 
   /** Writes a member, or a member and its value: a nested pair in RESP3, flat in RESP2. */
   private static void writeEntry(
-      ReplyWriter reply, PackedCollection collection, int index, boolean withValue) {
+      ReplyWriter reply, CollectionView collection, int index, boolean withValue) {
     if (withValue && reply.isResp3()) {
       reply.writeArrayHeader(2);
     }
@@ -172,6 +200,7 @@ final class CollectionCommands {
 
   /** Returns up to {@code requestedCount} distinct random indexes below {@code count}. */
   static int[] chooseIndexes(int count, long requestedCount) {
+    SizeLimitException.requireWorkingSetSize(CHOSEN_INDEX_BYTES * Math.min(count, requestedCount));
     // A partial Fisher-Yates shuffle that stores only the displaced indexes.
     Int2IntMap displacedIndexes = new Int2IntOpenHashMap();
     int[] indexes = new int[(int) Math.min(count, requestedCount)];

@@ -2,6 +2,9 @@ package io.headwater.command;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.collection.CollectionBuilder;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Records;
 import io.headwater.runtime.RequestBudget;

@@ -1,7 +1,10 @@
 package io.headwater.command;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.Key;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.SizeLimitException;
+import io.headwater.collection.ValueType;
 import io.headwater.record.Records;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,8 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * {@code DUMP} and {@code RESTORE}. A payload is a value in Valkey's RDB format, followed by the
@@ -44,7 +47,7 @@ public final class DumpCommands {
       call.reply.writeNull();
       return;
     }
-    ByteWriter payload = encodePayload(call.getKey(), record);
+    ByteWriter payload = encodePayload(record, type -> call.getCollection(call.getKey(), type));
     call.reply.writeBulk(payload.getBuffer(), 0, payload.getLength());
   }
 
@@ -57,21 +60,23 @@ public final class DumpCommands {
   public static byte[] encodeCollection(String typeName, List<byte[]> elements) {
     var loader = new CollectionLoader(Objects.requireNonNull(ValueType.findType(typeName)));
     elements.forEach(loader::addElement);
-    return encodePayload(null, loader.createRecord()).toByteArray();
+    byte[] record = loader.createRecord();
+    return encodePayload(record, type -> new PackedCollection(type, null, record)).toByteArray();
   }
 
   /** Returns the uncompressed size of the list in {@code payload}, if that is a known encoding. */
   public static OptionalLong measureList(byte[] payload) {
     try {
       return OptionalLong.of(RdbReader.measureList(ByteBuffer.wrap(payload)));
-    } catch (CommandException _) {
+    } catch (CommandException | SizeLimitException _) {
       return OptionalLong.empty();
     }
   }
 
-  private static ByteWriter encodePayload(@Nullable Key key, byte[] record) {
+  private static ByteWriter encodePayload(
+      byte[] record, Function<ValueType, CollectionView> opener) {
     ByteWriter payload =
-        RdbWriter.encodeRecord(key, record).writeByte(WRITTEN_VERSION).writeByte(0);
+        RdbWriter.encodeRecord(record, opener).writeByte(WRITTEN_VERSION).writeByte(0);
     return payload.writeLong(
         Long.reverseBytes(computeChecksum(payload.getBuffer(), payload.getLength())));
   }
@@ -87,9 +92,11 @@ public final class DumpCommands {
     }
     ExpiryUnit unit = options.contains("absttl") ? ExpiryUnit.PXAT : ExpiryUnit.PX;
     byte[] record = RdbReader.decodeValue(verifyPayload(call.getBytes(3)));
-    call.keyspace.putRecord(call.getKey(), record);
+    call.putCopy(call.getKey(), record);
     if (expiryAmount > 0) {
-      call.setExpiry(record, unit.convertToExpiry(call, expiryAmount));
+      call.setExpiry(
+          Objects.requireNonNull(call.keyspace.getRecord(call.getKey())),
+          unit.convertToExpiry(call, expiryAmount));
     }
     call.reply.writeOk();
   }

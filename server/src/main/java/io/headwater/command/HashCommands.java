@@ -1,8 +1,9 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.HASH;
+import static io.headwater.collection.ValueType.HASH;
 
-import java.util.Map;
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
 import org.jspecify.annotations.Nullable;
 
 /** Commands on hashes. */
@@ -30,14 +31,15 @@ final class HashCommands {
   }
 
   private static void getMultiple(Call call) {
-    PackedCollection hash = getHash(call);
+    CollectionView hash = getHash(call);
     call.reply.writeArrayHeader(call.getCount() - 2L);
     call.getRemaining(2).forEach(field -> writeField(call, hash, field));
   }
 
   private static void getAll(Call call, boolean withFields, boolean withValues) {
-    PackedCollection hash = getHash(call);
+    CollectionView hash = getHash(call);
     if (withFields && withValues) {
+      ReplyWriter.requireReplySize(hash.getByteCount());
       call.reply.writeMapHeader(hash.getCount());
       hash.writeEntries(0, hash.getCount(), call.reply);
       return;
@@ -60,14 +62,12 @@ final class HashCommands {
   /** Stores the field and value pairs, and returns the number of new fields. */
   private static int setFields(Call call) {
     call.requirePairs(2);
-    PackedCollection hash = getHash(call);
-    Map<byte[], byte[]> changes = CollectionBuilder.createMemberMap();
+    CollectionView hash = getHash(call);
+    var edit = new CollectionEdit(hash);
     for (int index = 2; index < call.getCount(); index += 2) {
-      changes.put(call.getBytes(index), call.getBytes(index + 1));
+      edit.addField(call.getBytes(index), call.getBytes(index + 1));
     }
-    CollectionBuilder updated = CollectionBuilder.mergeEntries(hash, changes);
-    call.putCollection(call.getKey(), updated);
-    return updated.getCount() - hash.getCount();
+    return call.applyEdit(call.getKey(), edit) - hash.getCount();
   }
 
   private static void setMultiple(Call call) {
@@ -76,7 +76,7 @@ final class HashCommands {
   }
 
   private static void setIfAbsent(Call call) {
-    PackedCollection hash = getHash(call);
+    CollectionView hash = getHash(call);
     boolean absent = !hasField(call, hash);
     if (absent) {
       putValue(call, hash, call.getBytes(3));
@@ -86,7 +86,7 @@ final class HashCommands {
 
   private static void addInteger(Call call) {
     long increment = call.parseLong(3);
-    PackedCollection hash = getHash(call);
+    CollectionView hash = getHash(call);
     long sum =
         Numbers.addToInteger(findValue(call, hash), increment, "ERR hash value is not an integer");
     putValue(call, hash, Numbers.formatLong(sum));
@@ -97,7 +97,7 @@ final class HashCommands {
     if (Double.isInfinite(Numbers.parseDouble(call.getBytes(3), Numbers.NOT_A_FLOAT))) {
       throw new CommandException("ERR value is NaN or Infinity");
     }
-    PackedCollection hash = getHash(call);
+    CollectionView hash = getHash(call);
     byte[] sum =
         Numbers.addToDecimal(
             findValue(call, hash), call.getBytes(3), "ERR hash value is not a float");
@@ -105,28 +105,27 @@ final class HashCommands {
     call.reply.writeBulk(sum);
   }
 
-  private static PackedCollection getHash(Call call) {
+  private static CollectionView getHash(Call call) {
     return call.getCollection(call.getKey(), HASH);
   }
 
-  private static boolean hasField(Call call, PackedCollection hash) {
-    return hash.searchMember(call.getBytes(2)) >= 0;
+  private static boolean hasField(Call call, CollectionView hash) {
+    return hash.findMember(call.getBytes(2)) >= 0;
   }
 
   /** Returns the value of the field in argument 2, or null. */
-  private static byte @Nullable [] findValue(Call call, PackedCollection hash) {
-    int index = hash.searchMember(call.getBytes(2));
+  private static byte @Nullable [] findValue(Call call, CollectionView hash) {
+    int index = hash.findMember(call.getBytes(2));
     return index < 0 ? null : hash.getValue(index);
   }
 
   /** Stores {@code value} for the field in argument 2. */
-  private static void putValue(Call call, PackedCollection hash, byte[] value) {
-    call.putCollection(
-        call.getKey(), CollectionBuilder.mergeEntries(hash, Map.of(call.getBytes(2), value)));
+  private static void putValue(Call call, CollectionView hash, byte[] value) {
+    call.applyEdit(call.getKey(), new CollectionEdit(hash).addField(call.getBytes(2), value));
   }
 
-  private static void writeField(Call call, PackedCollection hash, byte[] field) {
-    int index = hash.searchMember(field);
+  private static void writeField(Call call, CollectionView hash, byte[] field) {
+    int index = hash.findMember(field);
     if (index < 0) {
       call.reply.writeNull();
     } else {

@@ -1,6 +1,6 @@
 package io.headwater.command;
 
-import java.util.BitSet;
+import io.headwater.collection.IndexSet;
 
 /** The entries of a collection from {@code start}, inclusive, to {@code end}, exclusive. */
 record IndexRange(int start, int end) {
@@ -39,9 +39,9 @@ record IndexRange(int start, int end) {
     return new IndexRange(first, first + keptCount);
   }
 
-  BitSet toBitSet() {
-    BitSet indexes = new BitSet();
-    indexes.set(start, end);
+  IndexSet toIndexSet() {
+    var indexes = new IndexSet();
+    indexes.addRange(start, end);
     return indexes;
   }
 }

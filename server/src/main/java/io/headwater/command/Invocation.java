@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.collection.SizeLimitException;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
@@ -68,7 +69,11 @@ public final class Invocation implements Task {
 
   @Override
   public void runTask(Keyspace keyspace, ReplyWriter reply) {
-    ((DataHandler) command.handler())
-        .runCommand(new Call(command.name(), arguments, keys, keyspace, reply));
+    try {
+      ((DataHandler) command.handler())
+          .runCommand(new Call(command.name(), arguments, keys, keyspace, reply));
+    } catch (SizeLimitException error) {
+      throw new CommandException(error.getReply());
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.headwater.command;
 
+import io.headwater.collection.PagedHeader;
+import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
@@ -148,12 +150,12 @@ final class KeyCommands {
     if (record == null || (!overwrites && call.keyspace.hasRecord(destination))) {
       call.reply.writeFlag(false);
     } else {
-      call.keyspace.putRecord(destination, record);
+      call.putCopy(destination, record);
       call.reply.writeFlag(true);
     }
   }
 
-  /** Replies with the bytes of the key and its record. They are exact, so samples are ignored. */
+  /** Replies with the bytes of the key and its value. They are exact, so samples are ignored. */
   private static void getStoredSize(Call call) {
     for (int index = 3; index < call.getCount(); index += 2) {
       if (!call.isKeyword(index, "samples") || call.parseLong(index + 1) < 0) {
@@ -164,7 +166,9 @@ final class KeyCommands {
     if (record == null) {
       call.reply.writeNull();
     } else {
-      call.reply.writeInteger((long) call.getKey().getBytes().length + record.length);
+      long pageBytes =
+          PagedHeader.isHeader(record) ? PagedHeader.decodeHeader(record).countLeafBytes() : 0;
+      call.reply.writeInteger(pageBytes + call.getKey().getBytes().length + record.length);
     }
   }
 }

@@ -1,10 +1,14 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.LIST;
+import static io.headwater.collection.ValueType.LIST;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.IndexSet;
+import io.headwater.collection.SizeLimitException;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -39,14 +43,15 @@ final class ListCommands {
   private static void getRange(Call call) {
     long first = call.parseLong(2);
     long last = call.parseLong(3);
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     IndexRange range = IndexRange.resolveIndexes(first, last, list.getCount());
+    CollectionCommands.requireElementCount(range.getLength());
     call.reply.writeArrayHeader(range.getLength());
     list.writeEntries(range.start(), range.start() + range.getLength(), call.reply);
   }
 
   private static void getElement(Call call) {
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     int index = list.getCount() == 0 ? -1 : parseIndex(call, list);
     call.reply.writeBulk(index < 0 ? null : list.getMember(index));
   }
@@ -64,22 +69,22 @@ final class ListCommands {
         default -> throw CommandException.createSyntaxError();
       }
     }
-    PackedCollection list = getList(call);
-    BitSet indexes = new BitSet();
+    CollectionView list = getList(call);
+    var indexes = new IntArrayList();
     findMatches(list, call.getBytes(2), rank < 0, maximumLength)
         .skip(Math.abs(rank) - 1)
         .limit(count == 0 ? Long.MAX_VALUE : Math.abs(count))
-        .forEach(indexes::set);
+        .forEach(
+            index -> {
+              SizeLimitException.requireWorkingSetSize((long) Integer.BYTES * indexes.size());
+              indexes.add(index);
+            });
     if (count >= 0) {
-      call.reply.writeArrayHeader(indexes.cardinality());
+      call.reply.writeArrayHeader(indexes.size());
     } else if (indexes.isEmpty()) {
       call.reply.writeNull();
     }
-    for (int index = rank < 0 ? indexes.length() - 1 : indexes.nextSetBit(0);
-        index >= 0;
-        index = rank < 0 ? indexes.previousSetBit(index - 1) : indexes.nextSetBit(index + 1)) {
-      call.reply.writeInteger(index);
-    }
+    indexes.intStream().forEach(call.reply::writeInteger);
   }
 
   private static long parseRank(Call call, int index) {
@@ -93,7 +98,7 @@ final class ListCommands {
   }
 
   private static void pushElements(Call call, boolean atStart, boolean createsList) {
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     if (list.getCount() == 0 && !createsList) {
       call.reply.writeInteger(0);
       return;
@@ -115,7 +120,7 @@ final class ListCommands {
     }
     boolean hasCount = call.getCount() == 3;
     long count = hasCount ? call.parseCount(2) : 1;
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     IndexRange range = IndexRange.selectEnd(atStart, count, list.getCount());
     if (!hasCount) {
       call.reply.writeBulk(list.getCount() == 0 ? null : list.getMember(range.start()));
@@ -124,11 +129,11 @@ final class ListCommands {
     } else {
       CollectionCommands.writeRange(call.reply, list, range, !atStart, false);
     }
-    CollectionCommands.removeEntries(call, list, range.toBitSet());
+    CollectionCommands.removeEntries(call, list, range.toIndexSet());
   }
 
   private static void setElement(Call call) {
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     if (list.getCount() == 0) {
       throw new CommandException("ERR no such key");
     }
@@ -142,7 +147,7 @@ final class ListCommands {
 
   private static void insertElement(Call call) {
     boolean after = call.parseChoice(2, "after", "before");
-    PackedCollection list = getList(call);
+    CollectionView list = getList(call);
     int pivotIndex = findMatches(list, call.getBytes(3), false, 0).findFirst().orElse(-1);
     if (pivotIndex < 0) {
       call.reply.writeInteger(list.getCount() == 0 ? 0 : -1);
@@ -155,26 +160,25 @@ final class ListCommands {
 
   private static void removeElements(Call call) {
     long count = call.parseNegatableLong(2);
-    PackedCollection list = getList(call);
-    BitSet indexes = new BitSet();
+    CollectionView list = getList(call);
+    IndexSet indexes = new IndexSet();
     findMatches(list, call.getBytes(3), count < 0, 0)
         .limit(count == 0 ? Long.MAX_VALUE : Math.abs(count))
-        .forEach(indexes::set);
+        .forEach(indexes::addIndex);
     call.reply.writeInteger(CollectionCommands.removeSelectedEntries(call, list, indexes));
   }
 
   private static void trimList(Call call) {
     long first = call.parseLong(2);
     long last = call.parseLong(3);
-    PackedCollection list = getList(call);
-    BitSet indexes = IndexRange.resolveIndexes(first, last, list.getCount()).toBitSet();
-    indexes.flip(0, list.getCount());
-    CollectionCommands.removeSelectedEntries(call, list, indexes);
+    CollectionView list = getList(call);
+    IndexSet kept = IndexRange.resolveIndexes(first, last, list.getCount()).toIndexSet();
+    CollectionCommands.removeSelectedEntries(call, list, kept.computeComplement(list.getCount()));
     call.reply.writeOk();
   }
 
   private static void moveElement(Call call, boolean fromStart, boolean toStart) {
-    PackedCollection source = getList(call);
+    CollectionView source = getList(call);
     if (source.getCount() == 0) {
       call.reply.writeNull();
       return;
@@ -184,31 +188,29 @@ final class ListCommands {
     Key destinationKey = call.keys.get(1);
     if (destinationKey.equals(call.getKey())) {
       // One step keeps the expiry time of a one-element list, and never holds the element twice.
-      var rotated = new CollectionBuilder(source);
-      if (toStart) {
-        rotated.addMember(element);
-      }
-      rotated.copyRange(0, removed.start()).copyRange(removed.end(), source.getCount());
-      call.putCollection(destinationKey, toStart ? rotated : rotated.addMember(element));
+      call.applyEdit(
+          destinationKey,
+          new CollectionEdit(source, removed.toIndexSet())
+              .insertElements(toStart ? 0 : source.getCount(), List.of(element)));
     } else {
-      PackedCollection destination = call.getCollection(destinationKey, LIST);
+      CollectionView destination = call.getCollection(destinationKey, LIST);
       replaceRange(
           call,
           destinationKey,
           destination,
           IndexRange.selectEnd(toStart, 0, destination.getCount()),
           List.of(element));
-      CollectionCommands.removeEntries(call, source, removed.toBitSet());
+      CollectionCommands.removeEntries(call, source, removed.toIndexSet());
     }
     call.reply.writeBulk(element);
   }
 
-  private static PackedCollection getList(Call call) {
+  private static CollectionView getList(Call call) {
     return call.getCollection(call.getKey(), LIST);
   }
 
   /** Returns the index that argument 2 names, or -1 if it is outside {@code list}. */
-  private static int parseIndex(Call call, PackedCollection list) {
+  private static int parseIndex(Call call, CollectionView list) {
     long index = call.parseLong(2);
     long resolved = index < 0 ? list.getCount() + index : index;
     return resolved >= 0 && resolved < list.getCount() ? (int) resolved : -1;
@@ -220,7 +222,7 @@ final class ListCommands {
 
   /** Returns the indexes of {@code element} among {@code maximumLength} entries, or all if 0. */
   private static IntStream findMatches(
-      PackedCollection list, byte[] element, boolean reversed, long maximumLength) {
+      CollectionView list, byte[] element, boolean reversed, long maximumLength) {
     IndexRange range =
         IndexRange.selectEnd(
             !reversed, maximumLength == 0 ? Long.MAX_VALUE : maximumLength, list.getCount());
@@ -230,9 +232,8 @@ final class ListCommands {
   }
 
   private static void replaceRange(
-      Call call, Key key, PackedCollection list, IndexRange range, List<byte[]> elements) {
-    CollectionBuilder updated = new CollectionBuilder(list).copyRange(0, range.start());
-    elements.forEach(updated::addMember);
-    call.putCollection(key, updated.copyRange(range.end(), list.getCount()));
+      Call call, Key key, CollectionView list, IndexRange range, List<byte[]> elements) {
+    call.applyEdit(
+        key, new CollectionEdit(list, range.toIndexSet()).insertElements(range.start(), elements));
   }
 }

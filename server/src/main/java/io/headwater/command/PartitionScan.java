@@ -1,10 +1,10 @@
 package io.headwater.command;
 
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
-import io.headwater.record.Records;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,6 +164,6 @@ public record PartitionScan(
       return true;
     }
     byte[] record = keyspace.getRecord(key);
-    return record != null && Records.getType(record) == typeCode;
+    return record != null && ValueType.getCodeOf(record) == typeCode;
   }
 }

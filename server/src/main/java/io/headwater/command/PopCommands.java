@@ -1,5 +1,8 @@
 package io.headwater.command;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
 import java.util.function.BiConsumer;
@@ -62,22 +65,22 @@ record PopCommands(ValueType type, String startKeyword, String endKeyword) {
       boolean atStart,
       long count,
       int replyLength,
-      BiConsumer<PackedCollection, IndexRange> entryWriter) {
+      BiConsumer<CollectionView, IndexRange> entryWriter) {
     for (Key key : call.keys) {
-      PackedCollection collection = call.getCollection(key, type);
+      CollectionView collection = call.getCollection(key, type);
       if (collection.getCount() > 0) {
         IndexRange range = IndexRange.selectEnd(atStart, count, collection.getCount());
         call.reply.writeArrayHeader(replyLength);
         call.reply.writeBulk(key.getBytes());
         entryWriter.accept(collection, range);
-        call.putCollection(key, CollectionBuilder.removeEntries(collection, range.toBitSet()));
+        call.applyEdit(key, new CollectionEdit(collection, range.toIndexSet()));
         return;
       }
     }
     call.reply.writeNullArray();
   }
 
-  private void writeEntry(ReplyWriter reply, PackedCollection collection, int index) {
+  private void writeEntry(ReplyWriter reply, CollectionView collection, int index) {
     collection.writeMember(index, reply);
     if (type.entryWidth > 1) {
       collection.writeValue(index, reply);

@@ -2,6 +2,7 @@ package io.headwater.command;
 
 import static io.headwater.command.CollectionLoader.requireValid;
 
+import io.headwater.collection.ValueType;
 import io.headwater.record.Records;
 import io.headwater.runtime.RequestBudget;
 import java.nio.BufferUnderflowException;

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.collection.ValueType;
 import java.util.stream.Stream;
 
 /** The RDB encodings that {@code RESTORE} reads. {@code DUMP} writes the plain ones. */

@@ -1,10 +1,11 @@
 package io.headwater.command;
 
 import io.headwater.binary.ByteWriter;
-import io.headwater.record.Key;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.ValueType;
 import io.headwater.record.Records;
 import io.headwater.runtime.RequestBudget;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Encodes a record as an uncompressed RDB value. */
 final class RdbWriter {
@@ -13,18 +14,17 @@ final class RdbWriter {
 
   private RdbWriter() {}
 
-  static ByteWriter encodeRecord(@Nullable Key key, byte[] record) {
+  /** {@code opener} returns the collection that has {@code record}. */
+  static ByteWriter encodeRecord(byte[] record, Function<ValueType, CollectionView> opener) {
     ValueType type = ValueType.getTypeOf(record);
-    RequestBudget.getCurrent().reserveBytes(record.length);
-    ByteWriter output =
-        new ByteWriter(record.length + RESERVED_BYTES).writeByte(RdbType.getPlainType(type).code);
     if (type == ValueType.STRING) {
       int offset = Records.getPayloadOffset(record);
-      return writeLength(output, record.length - offset)
+      return writeLength(startValue(type, record.length), record.length - offset)
           .writeBytes(record, offset, record.length - offset);
     }
-    var collection = new PackedCollection(type, key, record);
-    writeLength(output, collection.getCount());
+    CollectionView collection = opener.apply(type);
+    ByteWriter output =
+        writeLength(startValue(type, collection.getByteCount()), collection.getCount());
     for (int index = 0; index < collection.getCount(); index++) {
       writeString(output, collection.getMember(index));
       if (type == ValueType.HASH) {
@@ -34,6 +34,13 @@ final class RdbWriter {
       }
     }
     return output;
+  }
+
+  private static ByteWriter startValue(ValueType type, long byteCount) {
+    ReplyWriter.requireReplySize(byteCount);
+    RequestBudget.getCurrent().reserveBytes(byteCount);
+    return new ByteWriter((int) byteCount + RESERVED_BYTES)
+        .writeByte(RdbType.getPlainType(type).code);
   }
 
   private static void writeString(ByteWriter output, byte[] bytes) {

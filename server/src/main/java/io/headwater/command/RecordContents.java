@@ -1,5 +1,7 @@
 package io.headwater.command;
 
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.ValueType;
 import io.headwater.record.Records;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.collection.EntryOutput;
 import io.headwater.config.ClientLimits;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.runtime.RequestBudget;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes one reply in RESP2 or RESP3. Long strings are referenced instead of copied, so an array
  * passed to this class must not change afterwards.
  */
-public final class ReplyWriter {
+public final class ReplyWriter implements EntryOutput {
   public static final int MAX_REPLY_BYTES = ClientLimits.MAX_REPLY_BYTES;
 
   private static final int INITIAL_BYTES = 24;
@@ -168,12 +169,8 @@ public final class ReplyWriter {
     copyBytes(encoded, reader.getOffset(), reader.getRemaining());
   }
 
-  /**
-   * Writes as bulk strings the {@code count} strings, each after its varint length, that {@code
-   * source} has from {@code offset} to {@code end}. Returns false, and writes nothing, if they are
-   * large.
-   */
-  boolean tryWriteSizedStrings(byte[] source, int offset, int end, int count) {
+  @Override
+  public boolean tryWriteSizedStrings(byte[] source, int offset, int end, int count) {
     long maxBytes = end - offset + (long) MAX_ADDED_FRAMING_BYTES * count;
     if (maxBytes > Math.min(MAX_SIZED_STRING_BYTES, MAX_REPLY_BYTES - getLength())) {
       return false;
@@ -230,6 +227,7 @@ public final class ReplyWriter {
     }
   }
 
+  @Override
   public void writeDouble(double value) {
     if (resp3) {
       writeLine(',', Numbers.formatDouble(value));
@@ -259,6 +257,7 @@ public final class ReplyWriter {
     }
   }
 
+  @Override
   public void writeBulk(byte[] source, int offset, int length) {
     if (length < MIN_REFERENCED_BYTES && getLength() < MAX_REPLY_BYTES / 2) {
       int maxBytes = length + MAX_ADDED_FRAMING_BYTES;
@@ -408,5 +407,12 @@ public final class ReplyWriter {
 
   private void writeLineEnd() {
     buffer.writeByte('\r').writeByte('\n');
+  }
+
+  /** Refuses a reply that would have at least {@code byteCount} bytes, before it is computed. */
+  static void requireReplySize(long byteCount) {
+    if (byteCount > MAX_REPLY_BYTES) {
+      throw CommandException.createSizeError("reply", byteCount, MAX_REPLY_BYTES);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.headwater.command;
 
+import io.headwater.collection.ValueType;
 import org.jspecify.annotations.Nullable;
 
 /** The options of {@code SCAN}, {@code HSCAN}, {@code SSCAN} and {@code ZSCAN}. */

@@ -1,18 +1,19 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.SET;
+import static io.headwater.collection.ValueType.SET;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.IndexSet;
+import io.headwater.collection.PackedCollection;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Commands on sets. */
 final class SetCommands {
-  private static final byte[] NO_VALUE = {};
 
   private SetCommands() {}
 
@@ -44,7 +45,8 @@ final class SetCommands {
     }
   }
 
-  private static void writeMembers(Call call, PackedCollection set) {
+  private static void writeMembers(Call call, CollectionView set) {
+    ReplyWriter.requireReplySize(set.getByteCount());
     call.reply.writeSetHeader(set.getCount());
     set.writeEntries(0, set.getCount(), call.reply);
   }
@@ -55,49 +57,51 @@ final class SetCommands {
   }
 
   private static void writeMemberships(Call call) {
-    PackedCollection set = call.getCollection(call.getKey(), SET);
-    call.getRemaining(2).forEach(member -> call.reply.writeFlag(set.searchMember(member) >= 0));
+    CollectionView set = call.getCollection(call.getKey(), SET);
+    call.getRemaining(2).forEach(member -> call.reply.writeFlag(set.findMember(member) >= 0));
   }
 
   /** Adds {@code members} to the set at {@code key}, and returns the number of new ones. */
   private static int addMembers(Call call, Key key, List<byte[]> members) {
-    PackedCollection set = call.getCollection(key, SET);
-    Map<byte[], byte[]> changes = CollectionBuilder.createMemberMap();
-    members.forEach(member -> changes.put(member, NO_VALUE));
-    CollectionBuilder updated = CollectionBuilder.mergeEntries(set, changes);
-    if (updated.getCount() > set.getCount()) {
-      call.putCollection(key, updated);
-    } else {
+    CollectionView set = call.getCollection(key, SET);
+    if (members.stream().allMatch(member -> set.findMember(member) >= 0)) {
       call.keyspace.confirmRecord(key);
+      return 0;
     }
-    return updated.getCount() - set.getCount();
+    var edit = new CollectionEdit(set);
+    members.forEach(edit::addMember);
+    return call.applyEdit(key, edit) - set.getCount();
   }
 
   private static void popMembers(Call call) {
     call.requireAtMost(3);
     boolean hasCount = call.getCount() == 3;
     long count = hasCount ? call.parseCount(2) : 1;
-    PackedCollection set = call.getCollection(call.getKey(), SET);
-    BitSet indexes = new BitSet();
-    Arrays.stream(CollectionCommands.chooseIndexes(set.getCount(), count)).forEach(indexes::set);
+    CollectionView set = call.getCollection(call.getKey(), SET);
+    int[] chosenIndexes = CollectionCommands.chooseIndexes(set.getCount(), count);
+    Arrays.sort(chosenIndexes);
     if (hasCount) {
-      call.reply.writeSetHeader(indexes.cardinality());
-    } else if (indexes.isEmpty()) {
+      call.reply.writeSetHeader(chosenIndexes.length);
+    } else if (chosenIndexes.length == 0) {
       call.reply.writeNull();
     }
-    indexes.stream().forEach(index -> set.writeMember(index, call.reply));
+    var indexes = new IndexSet();
+    for (int index : chosenIndexes) {
+      set.writeMember(index, call.reply);
+      indexes.addIndex(index);
+    }
     CollectionCommands.removeEntries(call, set, indexes);
   }
 
   private static void moveMember(Call call) {
-    PackedCollection source = call.getCollection(call.getKey(), SET);
+    CollectionView source = call.getCollection(call.getKey(), SET);
     Key destination = call.keys.get(1);
     if (source.getCount() > 0) {
       call.getRecord(destination, SET); // Fails for another type, even if nothing is moved.
     }
-    int index = source.searchMember(call.getBytes(3));
+    int index = source.findMember(call.getBytes(3));
     if (index >= 0 && !destination.equals(call.getKey())) {
-      CollectionCommands.removeEntries(call, source, new IndexRange(index, index + 1).toBitSet());
+      CollectionCommands.removeEntries(call, source, new IndexRange(index, index + 1).toIndexSet());
       addMembers(call, destination, call.getRemaining(3));
     }
     call.reply.writeFlag(index >= 0);

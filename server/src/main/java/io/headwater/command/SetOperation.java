@@ -1,18 +1,26 @@
 package io.headwater.command;
 
+import io.headwater.collection.CollectionBuilder;
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.IndexSet;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.SizeLimitException;
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
-import io.headwater.runtime.RequestBudget;
+import io.headwater.record.Records;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Union, intersection and difference of sets and sorted sets. */
@@ -23,6 +31,9 @@ enum SetOperation {
 
   /** The heap that a member of a result needs beside its bytes. */
   static final int MEMBER_OVERHEAD_BYTES = 80;
+
+  /** Reading this many entries of a paged collection in order costs as much as one search. */
+  private static final int ENTRIES_PER_SEARCH = 8;
 
   final String commandSuffix;
 
@@ -59,15 +70,17 @@ enum SetOperation {
    */
   List<Map.Entry<byte[], Double>> combineCollections(
       int inputCount,
-      IntFunction<PackedCollection> inputs,
+      IntFunction<CollectionView> inputs,
       Weighting weighting,
       DoubleBinaryOperator aggregate) {
     Map<Member, Double> result = new HashMap<>();
     long resultBytes = 0;
     for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
-      PackedCollection input = inputs.apply(inputIndex);
+      CollectionView input = inputs.apply(inputIndex).getMemberIndex();
       Map<Member, Double> next = this == INTERSECTION ? new HashMap<>() : result;
-      for (int index = 0; index < input.getCount(); index++) {
+      int[] indexes = this == UNION || inputIndex == 0 ? null : findMembers(input, result.keySet());
+      for (int step = 0; step < (indexes == null ? input.getCount() : indexes.length); step++) {
+        int index = indexes == null ? step : indexes[step];
         Member member = new Member(input.getMember(index));
         double score =
             weighting.weightScore(
@@ -81,7 +94,7 @@ enum SetOperation {
           next.put(member, score);
           resultBytes += member.bytes.length + MEMBER_OVERHEAD_BYTES;
         }
-        requireWorkingSetSize(resultBytes);
+        SizeLimitException.requireWorkingSetSize(resultBytes);
       }
       result = next;
     }
@@ -90,35 +103,63 @@ enum SetOperation {
         .toList();
   }
 
+  /**
+   * Returns the ascending indexes of {@code members}, or null if reading all of {@code input} is
+   * cheaper.
+   */
+  private static int @Nullable [] findMembers(CollectionView input, Set<Member> members) {
+    return prefersSearches(input, members.size())
+        ? members.stream()
+            .mapToInt(member -> input.findMember(member.bytes))
+            .filter(index -> index >= 0)
+            .sorted()
+            .toArray()
+        : null;
+  }
+
+  /**
+   * Returns whether searching {@code input} for {@code memberCount} members beats reading it whole.
+   */
+  private static boolean prefersSearches(CollectionView input, int memberCount) {
+    return input.isPaged()
+        && (memberCount < input.getCount() / ENTRIES_PER_SEARCH
+            || input.getByteCount() > Records.MAX_PAYLOAD_BYTES);
+  }
+
   /** Returns a temporary set, in time that is nearly linear in the total size of the inputs. */
-  PackedCollection combineSets(List<Key> keys, Function<Key, PackedCollection> inputs) {
-    PackedCollection first = inputs.apply(keys.getFirst());
-    List<Key> otherKeys = keys.subList(1, keys.size());
-    if (this == UNION && !otherKeys.isEmpty()) {
-      return uniteSets(first, otherKeys, inputs);
+  PackedCollection combineSets(List<Key> keys, Function<Key, CollectionView> inputs) {
+    if (this == UNION) {
+      return uniteSets(keys, inputs);
     }
-    BitSet removedIndexes = new BitSet();
-    for (Key key : otherKeys) {
-      if (this == DIFFERENCE) {
-        markCommonMembers(first, inputs.apply(key), removedIndexes);
-      } else {
-        first = intersectSets(first, inputs.apply(key));
+    int firstIndex = this == INTERSECTION ? findSmallestInput(keys, inputs) : 0;
+    PackedCollection first = inputs.apply(keys.get(firstIndex)).packEntries();
+    var removedIndexes = new IndexSet();
+    for (int index = 0; index < keys.size(); index++) {
+      if (index != firstIndex && this == DIFFERENCE) {
+        markCommonMembers(first, inputs.apply(keys.get(index)), removedIndexes);
+      } else if (index != firstIndex) {
+        first = intersectSets(first, inputs.apply(keys.get(index)));
       }
     }
-    return CollectionBuilder.removeEntries(first, removedIndexes).createCollection();
+    return new CollectionEdit(first, removedIndexes).createCollection();
+  }
+
+  private static int findSmallestInput(List<Key> keys, Function<Key, CollectionView> inputs) {
+    int[] counts = keys.stream().mapToInt(key -> inputs.apply(key).getCount()).toArray();
+    return IntStream.range(0, counts.length)
+        .reduce((first, second) -> counts[second] < counts[first] ? second : first)
+        .orElseThrow();
   }
 
   /**
    * Merges partial unions of similar size, so that a member is copied a logarithmic number of
    * times.
    */
-  private static PackedCollection uniteSets(
-      PackedCollection first, List<Key> otherKeys, Function<Key, PackedCollection> inputs) {
-    Deque<PackedCollection> unions = new ArrayDeque<>(List.of(first));
-    for (Key key : otherKeys) {
-      PackedCollection union = inputs.apply(key);
-      while (!unions.isEmpty()
-          && unions.element().getRecordBytes() <= 2L * union.getRecordBytes()) {
+  private static PackedCollection uniteSets(List<Key> keys, Function<Key, CollectionView> inputs) {
+    Deque<PackedCollection> unions = new ArrayDeque<>();
+    for (Key key : keys) {
+      PackedCollection union = inputs.apply(key).packEntries();
+      while (!unions.isEmpty() && unions.element().getByteCount() <= 2L * union.getByteCount()) {
         union = mergeSets(unions.pop(), union);
       }
       unions.push(union);
@@ -137,14 +178,14 @@ enum SetOperation {
       result.copyRange(nextIndex, found >= 0 ? found : -found - 1).addMember(member);
       nextIndex = Math.abs(found + 1);
     }
-    return result.copyRange(nextIndex, larger.getCount()).createCollection();
+    return result.copyRange(nextIndex, larger.getCount()).createCollection(Records.NO_EXPIRY);
   }
 
-  private static PackedCollection intersectSets(PackedCollection first, PackedCollection second) {
-    BitSet indexes = new BitSet();
+  private static PackedCollection intersectSets(PackedCollection first, CollectionView second) {
+    var indexes = new IndexSet();
     markCommonMembers(first, second, indexes);
-    indexes.flip(0, first.getCount());
-    return CollectionBuilder.removeEntries(first, indexes).createCollection();
+    return new CollectionEdit(first, indexes.computeComplement(first.getCount()))
+        .createCollection();
   }
 
   /**
@@ -152,7 +193,14 @@ enum SetOperation {
    * smaller set.
    */
   private static void markCommonMembers(
-      PackedCollection first, PackedCollection second, BitSet indexes) {
+      PackedCollection first, CollectionView other, IndexSet indexes) {
+    if (prefersSearches(other, first.getCount())) {
+      IntStream.range(0, first.getCount())
+          .filter(index -> other.findMember(first.getMember(index)) >= 0)
+          .forEach(indexes::addIndex);
+      return;
+    }
+    PackedCollection second = other.packEntries();
     boolean firstSmaller = first.getCount() < second.getCount();
     PackedCollection smaller = firstSmaller ? first : second;
     PackedCollection larger = firstSmaller ? second : first;
@@ -161,18 +209,9 @@ enum SetOperation {
     for (int index = 0; index < smaller.getCount(); index++) {
       int found = larger.searchMember(smaller.getMember(index), nextIndex);
       if (found >= 0) {
-        indexes.set(firstSmaller ? index : found);
+        indexes.addIndex(firstSmaller ? index : found);
       }
       nextIndex = Math.abs(found + 1);
     }
-  }
-
-  /** Call this for each member that a command adds to its working set of {@code byteCount}. */
-  static void requireWorkingSetSize(long byteCount) {
-    if (byteCount > ReplyWriter.MAX_REPLY_BYTES) {
-      throw CommandException.createSizeError("working set", byteCount, ReplyWriter.MAX_REPLY_BYTES);
-    }
-    RequestBudget.getCurrent().reserveWorkingSet(byteCount);
-    WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS);
   }
 }

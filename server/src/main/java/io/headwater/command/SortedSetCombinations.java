@@ -1,10 +1,11 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.SORTED_SET;
+import static io.headwater.collection.ValueType.SORTED_SET;
 
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
-import io.headwater.record.Records;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -62,16 +63,14 @@ final class SortedSetCombinations {
 
   private void writeResult() {
     parseOptions();
-    PackedCollection result = SortedSetCommands.buildSortedSet(combineInputs()).createCollection();
+    CollectionView result = SortedSetCommands.buildSortedSet(combineInputs());
     CollectionCommands.writeRange(
         call.reply, result, new IndexRange(0, result.getCount()), false, withScores);
   }
 
   private void storeResult() {
     parseOptions();
-    CollectionBuilder result = SortedSetCommands.buildSortedSet(combineInputs());
-    call.putCollection(call.getKey(), result);
-    call.reply.writeInteger(result.getCount());
+    call.storeResult(SortedSetCommands.buildSortedSet(combineInputs()));
   }
 
   private void countResult() {
@@ -114,20 +113,23 @@ final class SortedSetCombinations {
         aggregate);
   }
 
-  /** Valkey adds the scores of smaller inputs first. From three inputs, that affects rounding. */
+  /**
+   * Valkey adds the scores of smaller inputs first. From three inputs, that affects rounding. An
+   * intersection then reads only its smallest input whole.
+   */
   private int[] orderInputs() {
     int[] order = IntStream.range(0, weights.length).toArray();
-    if (operation != SetOperation.DIFFERENCE && order.length > 2) {
+    if (operation != SetOperation.DIFFERENCE && order.length > 1) {
       int[] counts = IntStream.of(order).map(index -> getInput(index).getCount()).toArray();
       IntArrays.mergeSort(order, (first, second) -> Integer.compare(counts[first], counts[second]));
     }
     return order;
   }
 
-  private PackedCollection getInput(int inputIndex) {
+  private CollectionView getInput(int inputIndex) {
     Key key = inputKeys.get(inputIndex);
     byte[] record = call.keyspace.getRecord(key);
-    boolean isSet = record != null && Records.getType(record) == ValueType.SET.code;
+    boolean isSet = record != null && ValueType.getCodeOf(record) == ValueType.SET.code;
     return call.getCollection(key, isSet ? ValueType.SET : SORTED_SET);
   }
 

@@ -1,17 +1,20 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.SORTED_SET;
+import static io.headwater.collection.ValueType.SORTED_SET;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.IndexSet;
+import io.headwater.collection.PackedCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class SortedSetCommands {
   private static final List<String> ADD_OPTIONS = List.of("nx", "xx", "gt", "lt", "ch", "incr");
 
-  /** The order of a sorted set. */
-  private static final Comparator<Map.Entry<byte[], Double>> SCORE_ORDER =
-      Comparator.<Map.Entry<byte[], Double>>comparingDouble(entry -> entry.getValue() + 0.0)
-          .thenComparing(Map.Entry::getKey, Arrays::compareUnsigned);
-
-  /** For more members, one pass with a look-up per entry is faster than a pass per member. */
+  /**
+   * For more members of a packed set, one pass with a look-up per entry is faster than a pass per
+   * member.
+   */
   private static final int MAX_SEPARATE_SEARCHES = 16;
 
   private SortedSetCommands() {}
@@ -51,7 +52,7 @@ final class SortedSetCommands {
     SortedSetRanges.addCommands(group);
   }
 
-  static PackedCollection getSortedSet(Call call) {
+  static CollectionView getSortedSet(Call call) {
     return call.getCollection(call.getKey(), SORTED_SET);
   }
 
@@ -61,7 +62,7 @@ final class SortedSetCommands {
   }
 
   private static void writeScores(Call call) {
-    PackedCollection set = getSortedSet(call);
+    CollectionView set = getSortedSet(call).getMemberIndex();
     Map<byte[], Integer> indexes = findMembers(set, call.getRemaining(2));
     for (byte[] member : call.getRemaining(2)) {
       Integer index = indexes.get(member);
@@ -79,7 +80,7 @@ final class SortedSetCommands {
     }
     boolean withScore = call.getCount() == 4 && call.isKeyword(3, "withscore");
     call.requireAtMost(withScore ? 4 : 3);
-    PackedCollection set = getSortedSet(call);
+    CollectionView set = getSortedSet(call);
     Integer index = findMembers(set, List.of(call.getBytes(2))).get(call.getBytes(2));
     if (index == null && withScore) {
       call.reply.writeNullArray();
@@ -102,9 +103,9 @@ final class SortedSetCommands {
       inputScores[members.size()] = Numbers.parseDouble(call.getBytes(index), Numbers.NOT_A_FLOAT);
       members.add(call.getBytes(index + 1));
     }
-    PackedCollection set = getSortedSet(call);
+    CollectionView set = getSortedSet(call);
     Map<byte[], Integer> indexes = findMembers(set, members);
-    NavigableMap<byte[], Double> scores = CollectionBuilder.createMemberMap();
+    NavigableMap<byte[], Double> scores = new TreeMap<>(Arrays::compareUnsigned);
     indexes.forEach((member, index) -> scores.put(member, set.getScore(index)));
     int changedCount = 0;
     Double result = null;
@@ -117,8 +118,9 @@ final class SortedSetCommands {
       }
     }
     if (changedCount > 0) {
-      call.putCollection(
-          call.getKey(), mergeScores(set, toBitSet(indexes.values()), scores.entrySet()));
+      var edit = new CollectionEdit(set, toIndexSet(indexes.values()));
+      scores.forEach(edit::addScoredMember);
+      call.applyEdit(call.getKey(), edit);
     } else if (!options.contains("incr")) {
       call.confirmWrite();
     }
@@ -171,8 +173,8 @@ final class SortedSetCommands {
   }
 
   private static void removeMembers(Call call) {
-    PackedCollection set = getSortedSet(call);
-    BitSet indexes = toBitSet(findMembers(set, call.getRemaining(2)).values());
+    CollectionView set = getSortedSet(call);
+    IndexSet indexes = toIndexSet(findMembers(set, call.getRemaining(2)).values());
     call.reply.writeInteger(CollectionCommands.removeSelectedEntries(call, set, indexes));
   }
 
@@ -180,7 +182,7 @@ final class SortedSetCommands {
     call.requireAtMost(3);
     boolean hasCount = call.getCount() == 3;
     long count = hasCount ? call.parseCount(2) : 1;
-    PackedCollection set = getSortedSet(call);
+    CollectionView set = getSortedSet(call);
     IndexRange range = IndexRange.selectEnd(lowest, count, set.getCount());
     if (hasCount || range.getLength() == 0) {
       CollectionCommands.writeRange(call.reply, set, range, !lowest, true);
@@ -189,19 +191,21 @@ final class SortedSetCommands {
       set.writeMember(range.start(), call.reply);
       set.writeValue(range.start(), call.reply);
     }
-    CollectionCommands.removeEntries(call, set, range.toBitSet());
+    CollectionCommands.removeEntries(call, set, range.toIndexSet());
   }
 
   /** Returns a new sorted set of {@code scores}, whose members are distinct. */
-  static CollectionBuilder buildSortedSet(Collection<Map.Entry<byte[], Double>> scores) {
-    return mergeScores(new PackedCollection(SORTED_SET, null, null), new BitSet(), scores);
+  static PackedCollection buildSortedSet(Collection<Map.Entry<byte[], Double>> scores) {
+    var edit = new CollectionEdit(new PackedCollection(SORTED_SET, null, null));
+    scores.forEach(entry -> edit.addScoredMember(entry.getKey(), entry.getValue()));
+    return edit.createCollection();
   }
 
   /** Returns the indexes of those {@code members} that are in {@code set}. */
-  private static Map<byte[], Integer> findMembers(PackedCollection set, List<byte[]> members) {
-    Map<byte[], Integer> indexes = CollectionBuilder.createMemberMap();
-    if (members.size() <= MAX_SEPARATE_SEARCHES) {
-      members.forEach(member -> indexes.put(member, set.findScoredMember(member)));
+  private static Map<byte[], Integer> findMembers(CollectionView set, List<byte[]> members) {
+    Map<byte[], Integer> indexes = new TreeMap<>(Arrays::compareUnsigned);
+    if (members.size() <= MAX_SEPARATE_SEARCHES || set.isPaged()) {
+      members.forEach(member -> indexes.put(member, set.findMember(member)));
       indexes.values().removeIf(index -> index < 0);
       return indexes;
     }
@@ -216,30 +220,9 @@ final class SortedSetCommands {
     return indexes;
   }
 
-  /** Returns {@code set} without {@code removedIndexes} and with {@code scores}, in one pass. */
-  private static CollectionBuilder mergeScores(
-      PackedCollection set, BitSet removedIndexes, Collection<Map.Entry<byte[], Double>> scores) {
-    CollectionBuilder builder = new CollectionBuilder(set);
-    int nextIndex = 0;
-    for (Map.Entry<byte[], Double> entry : scores.stream().sorted(SCORE_ORDER).toList()) {
-      double score = entry.getValue();
-      int insertionIndex =
-          set.findFirstIndex(
-              index ->
-                  set.getScore(index) > score
-                      || (set.getScore(index) == score
-                          && set.compareMember(index, entry.getKey()) > 0));
-      builder
-          .copyRange(nextIndex, insertionIndex, removedIndexes)
-          .addScoredMember(entry.getKey(), score);
-      nextIndex = insertionIndex;
-    }
-    return builder.copyRange(nextIndex, set.getCount(), removedIndexes);
-  }
-
-  private static BitSet toBitSet(Collection<Integer> indexes) {
-    BitSet bits = new BitSet();
-    indexes.forEach(bits::set);
-    return bits;
+  private static IndexSet toIndexSet(Collection<Integer> indexes) {
+    var set = new IndexSet();
+    indexes.forEach(set::addIndex);
+    return set;
   }
 }

@@ -1,5 +1,7 @@
 package io.headwater.command;
 
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -18,7 +20,7 @@ final class SortedSetRanges {
   /** One end of a range, as the index in a set at which it cuts. */
   @FunctionalInterface
   private interface Bound {
-    int findIndex(PackedCollection set);
+    int findIndex(CollectionView set);
   }
 
   private SortedSetRanges() {}
@@ -70,8 +72,8 @@ final class SortedSetRanges {
       throw new CommandException(
           "ERR syntax error, WITHSCORES not supported in combination with BYLEX");
     }
-    Function<PackedCollection, IndexRange> selector = parseRange(call, kind, reversed);
-    PackedCollection set = call.getCollection(call.keys.getLast(), ValueType.SORTED_SET);
+    Function<CollectionView, IndexRange> selector = parseRange(call, kind, reversed);
+    CollectionView set = call.getCollection(call.keys.getLast(), ValueType.SORTED_SET);
     IndexRange range = selector.apply(set);
     if (kind != RangeKind.RANK) {
       range =
@@ -79,8 +81,7 @@ final class SortedSetRanges {
               offset < 0 ? Long.MAX_VALUE : offset, limit < 0 ? Long.MAX_VALUE : limit, reversed);
     }
     if (stores) {
-      call.storeResult(
-          new CollectionBuilder(set).copyRange(range.start(), range.end()).createCollection());
+      call.storeResult(set.packRange(range.start(), range.end()));
     } else {
       CollectionCommands.writeRange(call.reply, set, range, reversed, withScores);
     }
@@ -92,17 +93,17 @@ final class SortedSetRanges {
   }
 
   private static void removeRange(Call call, RangeKind kind) {
-    Function<PackedCollection, IndexRange> selector = parseRange(call, kind, false);
-    PackedCollection set = SortedSetCommands.getSortedSet(call);
+    Function<CollectionView, IndexRange> selector = parseRange(call, kind, false);
+    CollectionView set = SortedSetCommands.getSortedSet(call);
     call.reply.writeInteger(
-        CollectionCommands.removeSelectedEntries(call, set, selector.apply(set).toBitSet()));
+        CollectionCommands.removeSelectedEntries(call, set, selector.apply(set).toIndexSet()));
   }
 
   /**
    * Parses the two arguments after the keys. With {@code reversed} they count, or are given, from
    * the top.
    */
-  private static Function<PackedCollection, IndexRange> parseRange(
+  private static Function<CollectionView, IndexRange> parseRange(
       Call call, RangeKind kind, boolean reversed) {
     int firstIndex = 1 + call.keys.size();
     if (kind == RangeKind.RANK) {
@@ -127,10 +128,7 @@ final class SortedSetRanges {
     double score =
         Numbers.parseRoundedDouble(
             Arrays.copyOfRange(text, exclusive ? 1 : 0, text.length), SCORE_ERROR);
-    boolean cutsBeforeEqual = upper == exclusive;
-    return set ->
-        set.findFirstIndex(
-            index -> cutsBeforeEqual ? set.getScore(index) >= score : set.getScore(index) > score);
+    return set -> set.countScoresBelow(score, upper != exclusive);
   }
 
   private static Bound parseMemberBound(byte[] text, boolean upper) {
@@ -141,7 +139,6 @@ final class SortedSetRanges {
       throw new CommandException("ERR min or max not valid string range item");
     }
     byte[] member = Arrays.copyOfRange(text, 1, text.length);
-    int minimumOrder = upper == (prefix == '(') ? 0 : 1;
-    return set -> set.findFirstIndex(index -> set.compareMember(index, member) >= minimumOrder);
+    return set -> set.countMembersBelow(member, upper != (prefix == '('));
   }
 }

@@ -86,8 +86,7 @@ public final class StagedKeyspace implements Keyspace {
           "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
     }
     if (writes.exceedsByteLimit()) {
-      throw CommandException.createSizeError(
-          "write", writes.getByteCount(), KeyValueService.MAX_OPERATION_BYTES);
+      throw CommandException.createSizeError("write", writes.getByteCount(), writes.getByteLimit());
     }
   }
 

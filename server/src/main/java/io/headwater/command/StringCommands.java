@@ -1,7 +1,8 @@
 package io.headwater.command;
 
-import static io.headwater.command.ValueType.STRING;
+import static io.headwater.collection.ValueType.STRING;
 
+import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.command.StringOptions.Condition;
 import io.headwater.record.Key;

@@ -50,6 +50,10 @@ public interface TaskBatch {
         getReply(index).setError(missing.getMessage());
         return tryChargeReply(index) ? probeTasks(keyspace, index + 1) : index;
       }
+      if (changes.getChangedKeyCount() > 1) {
+        // Each task may change other pages of a collection.
+        maxBytes = MAX_WRITE_BYTES;
+      }
       writtenBytes += changes.getChangedBytes() + KEY_OVERHEAD_BYTES * changes.getChangedKeyCount();
       if ((index > 0 && writtenBytes > maxBytes) || !tryChargeReply(index)) {
         getReply(index).clear();

@@ -11,7 +11,16 @@ public interface KeyValueService {
   /** The limit on the keys and records that one operation writes. */
   int MAX_OPERATION_BYTES = 20 << 20;
 
-  /** The limit on the keys that one operation writes or deletes. Each takes about 1 KiB of heap. */
+  /**
+   * The same with the pages of collections. A sorted set of the largest packed size has two trees
+   * of that size.
+   */
+  int MAX_OPERATION_BYTES_WITH_PAGES = 34 << 20;
+
+  /**
+   * The limit on the keys and pages that one operation writes or deletes. Each takes about 1 KiB of
+   * heap.
+   */
   int MAX_OPERATION_KEYS = 20_000;
 
   /**

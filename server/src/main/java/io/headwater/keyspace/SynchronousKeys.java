@@ -31,12 +31,13 @@ public final class SynchronousKeys {
     return sinkCount;
   }
 
+  /** A page is not one of them: its header stands for it. */
   public boolean containsKey(Key key) {
     byte[] name = key.getBytes();
     for (byte[] prefix : encodedPrefixes) {
       if (name.length >= prefix.length
           && Arrays.equals(name, 0, prefix.length, prefix, 0, prefix.length)) {
-        return true;
+        return !key.hasSuffix();
       }
     }
     return false;

@@ -20,6 +20,8 @@ public final class WriteSet {
   private @Nullable Set<Key> confirmedKeys;
   private boolean beginsFlush;
   private long byteCount;
+  private long subRowBytes;
+  private int subRowCount;
 
   public boolean containsKey(Key key) {
     return records != null && records.containsKey(key);
@@ -57,13 +59,25 @@ public final class WriteSet {
     return records == null ? 0 : records.size();
   }
 
+  /** Returns how many of {@link #getKeyCount} are sub-rows. */
+  public int getSubRowCount() {
+    return subRowCount;
+  }
+
   /** Returns the size of the written and deleted keys, and of their records. */
   public long getByteCount() {
     return byteCount;
   }
 
   public boolean exceedsByteLimit() {
-    return byteCount > KeyValueService.MAX_OPERATION_BYTES;
+    return byteCount > getByteLimit();
+  }
+
+  /** Returns the limit on {@link #getByteCount}, which sub-rows raise. */
+  public long getByteLimit() {
+    return Math.min(
+        KeyValueService.MAX_OPERATION_BYTES + subRowBytes,
+        KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES);
   }
 
   /** Each confirmed key can add a row to the log entry, but counting them takes a pass. */
@@ -132,6 +146,8 @@ public final class WriteSet {
     confirmedKeys = null;
     beginsFlush = false;
     byteCount = 0;
+    subRowBytes = 0;
+    subRowCount = 0;
   }
 
   /** Returns the earlier result of {@link #getRecord}. */
@@ -141,8 +157,13 @@ public final class WriteSet {
     }
     int keyCount = records.size();
     byte[] previous = records.put(key, record);
-    byteCount += records.size() > keyCount ? key.getBytes().length : 0;
-    byteCount += (record == null ? 0 : record.length) - (previous == null ? 0 : previous.length);
+    int addedBytes = records.size() > keyCount ? key.getBytes().length : 0;
+    addedBytes += (record == null ? 0 : record.length) - (previous == null ? 0 : previous.length);
+    byteCount += addedBytes;
+    if (key.hasSuffix()) {
+      subRowBytes += addedBytes;
+      subRowCount += records.size() - keyCount;
+    }
     return previous;
   }
 }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * varint   record length; 0 for a tombstone
  * 1 byte   bit 0: an origin follows; bit 1: an expiry time follows;
- *          bit 2: lastTransaction differs from the version; bit 3: it follows, and is zero otherwise;
- *          bit 4: reserved for the header of a paged collection
+ *          bit 2: lastTransaction differs from the version; bit 3: it follows, and is zero otherwise
  * version
  * version  origin, which only releases through 0.3.0 wrote; it is skipped
  * version  lastTransaction, if bit 3 is set

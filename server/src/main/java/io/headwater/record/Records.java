@@ -67,4 +67,10 @@ public final class Records {
   private static boolean hasExpiry(byte[] record) {
     return (record[0] & EXPIRY_FLAG) != 0;
   }
+
+  /** Returns a copy of {@code record} with {@code expiryMillis}. */
+  public static byte[] replaceExpiry(byte[] record, long expiryMillis) {
+    int offset = getPayloadOffset(record);
+    return createRecord(getType(record), expiryMillis, record, offset, record.length - offset);
+  }
 }

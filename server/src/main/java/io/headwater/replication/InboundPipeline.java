@@ -7,6 +7,7 @@ import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.repair.UndoLog;
 import io.headwater.record.Key;
 import io.headwater.replication.fullsync.FullsyncReceiver;
+import io.headwater.replication.lostwrites.LostCollections;
 import io.headwater.replication.protocol.KeyReferences;
 import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SinkMessage;
@@ -355,6 +356,12 @@ final class InboundPipeline {
 
   /** Evaluates the first packet of {@link #inbox}, and removes it unless a part remains. */
   private void evaluatePacket(Received received) {
+    if (context.state().incidents.export != null
+        && received.hasChanges()
+        && LostCollections.copyNextPart(context, listStatements(received).keys)) {
+      batches.requireEntry();
+      return;
+    }
     try {
       evaluateMessage(received.message, received.packet.statements());
     } catch (MalformedDataException exception) {

@@ -4,6 +4,8 @@ import io.headwater.partition.log.PartitionRole;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.lostwrites.ListingPage;
+import io.headwater.replication.lostwrites.LostCollections;
 import io.headwater.replication.lostwrites.LostWriteDiscard;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.LostWriteMigration;
@@ -20,7 +22,6 @@ import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * migrated.
  */
 final class LostWriteRequests {
-  private static final int MAX_PAGE_WRITE_COUNT = 1000;
-  private static final long MAX_PAGE_BYTES = 1 << 20;
 
   private final LeaderContext context;
   private final Incidents incidents;
@@ -46,6 +45,7 @@ final class LostWriteRequests {
   private @Nullable SessionScope localScope;
 
   private boolean preparing;
+  private boolean mayHaveCollectionParts = true;
 
   /** The last apply or discard. Only one runs at a time. */
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
@@ -60,6 +60,11 @@ final class LostWriteRequests {
     prepareTable();
     LostWriteExporter.finishExport(context);
     resumeRestore();
+    boolean partsNeeded = LostCollections.areNeeded(context);
+    if (mayHaveCollectionParts && !partsNeeded) {
+      LostCollections.deleteParts(context);
+    }
+    mayHaveCollectionParts = partsNeeded;
   }
 
   private void resumeRestore() {
@@ -201,24 +206,8 @@ final class LostWriteRequests {
   }
 
   private static WritePage readPage(PartitionView view, List<Groups> selected, byte[] cursor) {
-    List<UnresolvedWriteTable.Row> rows = new ArrayList<>();
-    long[] byteCount = {0};
-    for (Groups groups : selected) {
-      groups
-          .withRange(groups.range().skipThrough(cursor))
-          .scanRows(
-              view,
-              row -> {
-                if (rows.size() >= MAX_PAGE_WRITE_COUNT || byteCount[0] >= MAX_PAGE_BYTES) {
-                  return false;
-                }
-                byteCount[0] += row.content().getByteCount();
-                return rows.add(row);
-              });
-    }
-    return new WritePage(
-        rows.stream().map(UnresolvedWriteTable.Row::describeWrite).toList(),
-        rows.isEmpty() ? cursor : rows.getLast().rowKey());
+    var page = new ListingPage(view, selected, cursor);
+    return new WritePage(page.getWrites(), page.encodeCursor());
   }
 
   private List<Groups> selectIncidents(WriteSelection selection, Predicate<Incident> filter) {

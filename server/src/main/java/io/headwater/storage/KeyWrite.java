@@ -75,7 +75,7 @@ public record KeyWrite(
     BasePatch patch = increment == null ? null : composePatch(patchReader.apply(key), increment);
     if (increment == null
         || patch == null
-        || patch.bytes().length > MetadataRow.getMaxPatchBytes(record.length)) {
+        || patch.bytes().length > computeMaxPatchBytes(key, record.length, increment.length)) {
       return createWhole(key, previous, next);
     }
     boolean incremental =
@@ -84,6 +84,17 @@ public record KeyWrite(
             && next.metadata().hash().high() % MEAN_INCREMENT_COUNT != 0;
     return new KeyWrite(
         key, previous, next.metadata(), null, patch, incremental ? increment : null, record);
+  }
+
+  /**
+   * A page of a collection gets many small edits, and each composition parses them all. The root
+   * minimizes the bytes of its patches and bases per change (journal/paged-collections.md).
+   */
+  private static int computeMaxPatchBytes(Key key, int recordBytes, int incrementBytes) {
+    int maxBytes = MetadataRow.getMaxPatchBytes(recordBytes);
+    return key.hasSuffix()
+        ? Math.min(maxBytes, (int) Math.sqrt(2.0 * recordBytes * incrementBytes))
+        : maxBytes;
   }
 
   /** Returns the patch with the effect of {@code patch} and then {@code increment}. */

@@ -41,6 +41,8 @@ public enum Table {
   DIVERGED_KEYS(21),
   /** The keys that reads are refused for. */
   QUARANTINED_KEYS(22),
+  /** The entries of the lost writes that are paged collections. */
+  LOST_COLLECTIONS(23),
   /** Written by checkpoints, never by log entries: see {@link RecentChangeRows}. */
   RECENT_CHANGES(64);
 

@@ -3,6 +3,7 @@ package io.headwater.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.collection.ValueType;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,9 @@ import static io.headwater.binary.ParserFuzzer.fuzzParser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.binary.MalformedDataException;
-import io.headwater.record.Key;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.SizeLimitException;
+import io.headwater.collection.ValueType;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,10 +31,12 @@ class RdbReaderFuzzTest {
     byte[] record;
     try {
       record = RdbReader.decodeValue(ByteBuffer.wrap(input));
-    } catch (CommandException rejection) {
+    } catch (CommandException | SizeLimitException rejection) {
       throw new MalformedDataException(rejection.getMessage());
     }
-    byte[] encoded = RdbWriter.encodeRecord(new Key(new byte[0]), record).toByteArray();
+    byte[] encoded =
+        RdbWriter.encodeRecord(record, type -> new PackedCollection(type, null, record))
+            .toByteArray();
     assertThat(RdbReader.decodeValue(ByteBuffer.wrap(encoded))).isEqualTo(record);
     return ValueType.getTypeOf(record);
   }

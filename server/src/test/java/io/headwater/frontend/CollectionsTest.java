@@ -77,7 +77,6 @@ class CollectionsTest {
         .containsExactly(":100000", ":100000", ":200000", ":0");
   }
 
-  /** The set is large enough for cached offsets and fingerprints, and for equal fingerprints. */
   @Test
   void findsMembersOfALargeSortedSetAfterEachChange() throws IOException {
     int memberCount = 20_000;
@@ -109,15 +108,18 @@ class CollectionsTest {
     assertThat(client.callCommands("ZCARD a")).containsExactly(":" + expectedScores.size());
   }
 
-  @Test
-  void scanReturnsEachRemainingMemberOnceWhileOthersAreRemoved() throws IOException {
-    List<String> members = createEntries("%2$s", 5000);
+  /** The larger set is paged at first, and packed at the end. */
+  @ParameterizedTest
+  @CsvSource({"5000, 1000", "50000, 1500"})
+  void scanReturnsEachRemainingMemberOnceWhileOthersAreRemoved(int memberCount, int pageLimit)
+      throws IOException {
+    List<String> members = createEntries("%2$s", memberCount);
     client.callCommand("SADD a " + String.join(" ", members));
     List<String> scanned = new ArrayList<>();
     String cursor = "0";
     do {
       Reply page = client.callCommand("SSCAN a " + cursor);
-      assertThat(page.getElement(1).elements()).hasSizeLessThan(1000);
+      assertThat(page.getElement(1).elements()).hasSizeLessThan(pageLimit);
       scanned.addAll(page.getElement(1).getTexts());
       client.callCommand("SREM a absent " + String.join(" ", page.getElement(1).getTexts()));
       cursor = page.getElement(0).text();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.record.Records;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -52,9 +51,6 @@ class LargeRestoreTest {
   private void assertRestores() throws IOException {
     String payload = client.callCommand("DUMP a").text();
     assertThat(client.callWithArguments("RESTORE", "b", "0", payload)).isEqualTo("+OK");
-    assertThat(
-            Arrays.mismatch(
-                server.service.getStoredRecord("a"), server.service.getStoredRecord("b")))
-        .isEqualTo(-1);
+    assertThat(client.callCommand("DUMP b").text().equals(payload)).isTrue();
   }
 }

@@ -85,13 +85,15 @@ class LimitsTest {
     "SADD a %s, SCARD a",
     "ZADD a 1 %s, ZCARD a"
   })
-  void enforcesTheValueLimitOnCollections(String addCommand, String countCommand)
+  void enforcesTheValueLimitOnEachEntryOfACollection(String addCommand, String countCommand)
       throws IOException {
     startServer(ClientLimits.createDefault());
-    client.callCommand(addCommand.formatted("x".repeat(9 * MIB)));
-    assertThat(client.callCommand(addCommand.formatted("y".repeat(9 * MIB))).text())
+    client.callCommand(addCommand.formatted("x".repeat(7 * MIB)));
+    client.callCommand(addCommand.formatted("y".repeat(7 * MIB)));
+    client.callCommand(addCommand.formatted("z".repeat(9 * MIB)));
+    assertThat(client.callCommand(addCommand.formatted("w".repeat(16 * MIB))).text())
         .startsWith("ERR value of");
-    assertThat(client.callCommands(countCommand)).containsExactly(":1");
+    assertThat(client.callCommands(countCommand)).containsExactly(":3");
   }
 
   @Test

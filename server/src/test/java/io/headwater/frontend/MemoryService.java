@@ -57,7 +57,12 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public byte[] getRecord(Key key) {
-      assertThat(declaredKeys.isEmpty() || containsScript || declaredKeys.contains(key)).isTrue();
+      assertThat(
+              declaredKeys.isEmpty()
+                  || containsScript
+                  || key.hasSuffix()
+                  || declaredKeys.contains(key))
+          .isTrue();
       recordReadCount.incrementAndGet();
       byte[] record = records.get(key);
       return record == null || Records.getExpiryMillis(record) <= getTimeMillis() ? null : record;
@@ -86,7 +91,8 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public void deleteRecord(Key key) {
-      assertThat(writable && (containsScript || declaredKeys.contains(key))).isTrue();
+      assertThat(writable && (containsScript || key.hasSuffix() || declaredKeys.contains(key)))
+          .isTrue();
       if (records.remove(key) != null || !versions.containsKey(key)) {
         versions.put(key, new Version(1, ++sequence));
       }
@@ -100,7 +106,7 @@ final class MemoryService implements KeyValueService {
       versions.keySet().stream()
           .skip(cursor)
           .limit(minimumCount)
-          .filter(records::containsKey)
+          .filter(key -> records.containsKey(key) && !key.hasSuffix())
           .forEach(quarantinesScannedKeys ? _ -> omittedKeyCount++ : visitor);
       return cursor + minimumCount < versions.size() ? cursor + minimumCount : 0;
     }
@@ -112,7 +118,7 @@ final class MemoryService implements KeyValueService {
 
     @Override
     public long getKeyCount() {
-      return records.size();
+      return records.keySet().stream().filter(key -> !key.hasSuffix()).count();
     }
 
     @Override

@@ -2,14 +2,19 @@ package io.headwater.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.collection.PagedHeader;
+import io.headwater.collection.ValueType;
 import io.headwater.frontend.WireClient.Reply;
-import io.headwater.record.Records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -108,9 +113,6 @@ class ValkeyDifferentialTest {
     }
   }
 
-  /**
-   * The collections are large enough for cached offsets, which each write derives from the last.
-   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -148,9 +150,39 @@ class ValkeyDifferentialTest {
             .as("%.100s", text)
             .isEqualTo(runCommands(reference, command));
       }
-      assertThat(server.service.getStoredRecord("{a}0"))
-          .hasSizeGreaterThan(Records.MIN_LARGE_BYTES);
+      assertThat(server.service.getStoredRecord("{a}0")).matches(PagedHeader::isHeader);
     }
+  }
+
+  /** Bulk writes and removals take each collection across the size at which it is paged. */
+  @ParameterizedTest(name = "RESP{0}, seed={1}, memberBytes={2}")
+  @CsvSource({"2, 1, 8", "3, 2, 60", "2, 3, 700", "3, 4, 5000"})
+  void repliesToRandomCommandsOnPagedCollectionsAsValkeyDoes(
+      int protocol, long seed, int memberBytes) throws IOException {
+    var generator = new PagedCommands(seed + Long.getLong("differential.seed", 0), memberBytes);
+    Map<String, Boolean> pagedByKey = new HashMap<>();
+    Set<String> transitions = new HashSet<>();
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      WireClient client = server.connectClient();
+      reference.callCommands("CONFIG SET hz 500", "FLUSHALL", "HELLO " + protocol);
+      client.callCommand("HELLO " + protocol);
+      for (int step = 0; step < STEP_COUNT / 6; step++) {
+        List<List<String>> commands = generator.createCommands();
+        assertThat(runCommands(client, commands).equals(runCommands(reference, commands)))
+            .as("seed=%d step=%d commands=%.300s", seed, step, commands)
+            .isTrue();
+        for (String key : PagedCommands.KEYS) {
+          byte[] record = server.service.getStoredRecord(key);
+          Boolean paged = record == null ? null : PagedHeader.isHeader(record);
+          Boolean previous = pagedByKey.put(key, paged);
+          if (paged != null && previous != null && !paged.equals(previous)) {
+            transitions.add(ValueType.getTypeOf(record) + " " + paged);
+          }
+        }
+      }
+    }
+    assertThat(transitions).as("each type in both directions").hasSize(8);
   }
 
   @ParameterizedTest

@@ -2,8 +2,12 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.PackedCollection;
+import io.headwater.collection.ValueType;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +18,12 @@ class LowDiskSpaceTest {
     var sites = new TakeoverScript("");
     sites.runTransaction("a", "HSET hash a 1 b 2");
     sites.runTransaction("a", "RPUSH list a b");
-    sites.runTransaction("a", "RPUSH large" + (" " + "x".repeat(40_000)).repeat(5));
+    // A list of an earlier release, which its next write rewrites whole.
+    var large =
+        new CollectionEdit(new PackedCollection(ValueType.LIST, null, null))
+            .insertElements(0, Collections.nCopies(5, new byte[40_000]))
+            .createCollection();
+    sites.deployment.awaitResult(sites.deployment.submitRecord("a-1", "large", large.getRecord()));
     sites.deployment.hosts.get("a-1").disk.setFreeBytes(1 << 20);
     sites.runForSeconds(5);
 

@@ -20,6 +20,9 @@ final class Banks {
   private static final int SORTED_SET = 2;
   private static final int MAX_AMOUNT = 1000;
 
+  /** The accounts of some banks are paged from about this many entries. */
+  private static final int PACKED_ENTRY_COUNT = 8;
+
   private record Entry(int accountIndex, String amount) {}
 
   private Banks() {}
@@ -28,12 +31,13 @@ final class Banks {
     List<String[]> commands = new ArrayList<>();
     for (Entry entry : listEntries(token)) {
       String account = KeyKind.listStoredKeys(key).get(entry.accountIndex());
+      String name = Values.extendMember(key, token, PACKED_ENTRY_COUNT);
       commands.add(
           switch (entry.accountIndex()) {
-            case HASH -> new String[] {"HINCRBY", account, token, entry.amount()};
-            case SET -> new String[] {"SADD", account, token + " " + entry.amount()};
-            case SORTED_SET -> new String[] {"ZINCRBY", account, entry.amount(), token};
-            default -> new String[] {"RPUSH", account, token, entry.amount()};
+            case HASH -> new String[] {"HINCRBY", account, name, entry.amount()};
+            case SET -> new String[] {"SADD", account, name + " " + entry.amount()};
+            case SORTED_SET -> new String[] {"ZINCRBY", account, entry.amount(), name};
+            default -> new String[] {"RPUSH", account, name, entry.amount()};
           });
     }
     return commands;

@@ -86,6 +86,16 @@ final class KeySelector {
             .toList();
   }
 
+  /**
+   * Returns whether the collections of {@code key} get large members. Few do, because each such
+   * write overflows a small queue, and a recovery ends only once all sinks stream.
+   */
+  static boolean isPaged(String key) {
+    String keyId = key.substring(key.lastIndexOf(':') + 1);
+    int period = keyId.startsWith("cold") ? 64 : 6;
+    return !keyId.startsWith("hot") && new SplittableRandom(key.hashCode()).nextInt(period) == 0;
+  }
+
   String createToken() {
     return "t" + Long.toString(++tokenCount, Character.MAX_RADIX);
   }

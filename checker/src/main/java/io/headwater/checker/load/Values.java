@@ -2,6 +2,7 @@ package io.headwater.checker.load;
 
 import io.headwater.checker.history.KeyKind;
 import io.headwater.checker.history.Operation;
+import io.headwater.collection.CollectionStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +26,20 @@ public final class Values {
 
   private static final int CHUNK_LENGTH = 100;
 
+  private static final String FILLER = "#";
+
   private Values() {}
+
+  /**
+   * Returns {@code name}, and for a paged key a filler that makes {@code memberCount} such members
+   * exceed the size at which a collection is paged. It compresses well, so a slow link is not
+   * flooded.
+   */
+  static String extendMember(String key, String name, int memberCount) {
+    return KeySelector.isPaged(key)
+        ? name + FILLER.repeat(CollectionStore.MAX_PACKED_BYTES / memberCount)
+        : name;
+  }
 
   /** Returns the command that adds the chunks of {@code token} to the collection {@code key}. */
   static String[] createAddCommand(String key, String token) {
@@ -35,7 +49,11 @@ public final class Values {
             List.of(kind == KeyKind.HASH ? "HSET" : kind == KeyKind.SET ? "SADD" : "ZADD", key));
     String value = encodeValue(key, token);
     for (int start = 0; start < value.length(); start += CHUNK_LENGTH) {
-      String chunk = value.substring(start, Math.min(value.length(), start + CHUNK_LENGTH));
+      String chunk =
+          extendMember(
+              key,
+              value.substring(start, Math.min(value.length(), start + CHUNK_LENGTH)),
+              Math.ceilDiv(value.length(), CHUNK_LENGTH));
       String offset = Integer.toString(start);
       command.addAll(
           kind == KeyKind.HASH
@@ -53,7 +71,7 @@ public final class Values {
                 element instanceof byte[] bytes
                     ? new String(bytes, StandardCharsets.ISO_8859_1)
                     : "corrupt")
-        .flatMap(text -> Stream.of(text.split(" ", -1)))
+        .flatMap(text -> Stream.of(text.replace(FILLER, "").split(" ", -1)))
         .gather(Gatherers.windowFixed(2))
         .toList();
   }

@@ -26,6 +26,7 @@ final class EmbeddedFormats {
     }
     boolean hasGeohashes =
         type == RedisType.ZSET
+            && !elements.isEmpty()
             && IntStream.range(0, elements.size() / 2)
                 .allMatch(index -> isGeohash(elements.get(2 * index + 1)));
     return hasGeohashes ? "its scores may be geohashes, and there are no GEO commands" : null;

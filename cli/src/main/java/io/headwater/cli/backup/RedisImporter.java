@@ -10,11 +10,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
  * Copies the keys of a Redis or Valkey server or cluster to a source site. Each key is replaced by
- * one transaction, so a retry or a second import gives the same result.
+ * one transaction, the last one of a {@link CollectionCopier}, so a retry or a second import gives
+ * the same result.
  */
 public final class RedisImporter {
   /** Longer than an election or a restart of a node. */
@@ -51,7 +53,7 @@ public final class RedisImporter {
     }
     List<String> ownership = readSlotOwnership(primaries);
     for (RedisReader reader : readers) {
-      reader.readAllKeys(this::writeEntries);
+      reader.readAllKeys(entries -> importEntries(reader, entries));
     }
     if (!readSlotOwnership(primaries).equals(ownership)) {
       report.addWarning(
@@ -92,20 +94,40 @@ public final class RedisImporter {
     return ownership;
   }
 
-  private void writeEntries(List<Entry> entries) throws IOException, InterruptedException {
+  private void importEntries(RedisReader reader, List<Entry> entries)
+      throws IOException, InterruptedException {
+    writeEntries(
+            entries.stream().filter(entry -> !entry.chunked).toList(),
+            RedisImporter::createCommands)
+        .forEach(entry -> reportImportedKey(entry, entry.type.computeValueBytes(entry.elements)));
+    for (Entry entry : entries.stream().filter(candidate -> candidate.chunked).toList()) {
+      long valueBytes =
+          new CollectionCopier(
+                  reader, entry, commands -> !writeEntries(List.of(entry), _ -> commands).isEmpty())
+              .copyCollection();
+      if (valueBytes >= 0) {
+        reportImportedKey(entry, valueBytes);
+      }
+    }
+  }
+
+  /** Runs a transaction for each of {@code entries}, and returns those that were not skipped. */
+  private List<Entry> writeEntries(List<Entry> entries, Function<Entry, List<byte[][]>> commands)
+      throws IOException, InterruptedException {
+    List<Entry> written = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     List<Entry> remaining = entries;
     while (!remaining.isEmpty()) {
       var replies =
           remaining.stream()
-              .map(entry -> target.sendTransaction(null, createCommands(entry)))
+              .map(entry -> target.sendTransaction(null, commands.apply(entry)))
               .toList();
       List<Entry> failed = new ArrayList<>();
       for (int index = 0; index < remaining.size(); index++) {
         Entry entry = remaining.get(index);
         Reply reply = replies.get(index).join();
         if (reply.isSuccess()) {
-          reportImportedKey(entry);
+          written.add(entry);
         } else if (reply.error().contains("exceeds the limit")) {
           report.skipKey(entry.key, "too large: " + reply.error());
         } else if (System.nanoTime() - deadlineNanos > 0
@@ -122,10 +144,11 @@ public final class RedisImporter {
         target.refreshSlots();
       }
     }
+    return written;
   }
 
-  private void reportImportedKey(Entry entry) {
-    report.countImportedKey(entry.type.computeValueBytes(entry.elements));
+  private void reportImportedKey(Entry entry, long valueBytes) {
+    report.countImportedKey(valueBytes);
     String missingCommands = EmbeddedFormats.findMissingCommands(entry.type, entry.elements);
     if (missingCommands != null) {
       report.addKeyWithoutCommands(entry.key, missingCommands);

@@ -42,6 +42,12 @@ final class RedisReader {
     /** Whether {@link #expiryMillis} may belong to another value than {@link #elements}. */
     boolean expiryChanged;
 
+    /** The number of entries, or of a string's bytes. */
+    long length;
+
+    /** Whether the value must be read with {@link #readChunk}. */
+    boolean chunked;
+
     Entry(byte[] key, RedisType type) {
       this.key = key;
       this.type = type;
@@ -55,6 +61,12 @@ final class RedisReader {
 
   /** The reply to {@code PTTL} and {@code PEXPIRETIME} for a key that does not exist. */
   private static final long ABSENT_KEY_EXPIRY = -2;
+
+  /** A larger estimate would block the server for too long. */
+  private static final long MAX_WHOLE_REPLY_BYTES = 512 << 20;
+
+  /** An evicting server must have room for a chunk with a few entries of the largest size. */
+  private static final long MAX_CHUNK_BYTES = 4L * Records.MAX_PAYLOAD_BYTES;
 
   private static final int MAX_PAGE_SIZE = 2000;
   private static final long MAX_BATCH_BYTES = 8 << 20;
@@ -225,6 +237,7 @@ final class RedisReader {
         continue;
       }
       long length = lengthReply.getLong();
+      entry.length = length;
       long minBytes = length;
       entry.estimatedBytes =
           entry.type == RedisType.STRING ? length : length * DEFAULT_ELEMENT_BYTES;
@@ -242,11 +255,62 @@ final class RedisReader {
       if (entry.type == RedisType.LIST && minBytes <= Records.MAX_PAYLOAD_BYTES) {
         boundListReply(entry, length, usage);
       }
-      if (checkSize(entry, minBytes) && checkFreeMemory(entry)) {
+      if (isDivisible(entry)
+          && (minBytes > Records.MAX_PAYLOAD_BYTES
+              || entry.estimatedBytes > MAX_WHOLE_REPLY_BYTES)) {
+        entry.chunked = true;
+        entry.estimatedBytes = Math.min(entry.estimatedBytes, MAX_CHUNK_BYTES);
+      }
+      if ((entry.chunked || checkSize(entry, minBytes)) && checkFreeMemory(entry)) {
         accepted.add(entry);
       }
     }
     return accepted;
+  }
+
+  private static boolean isDivisible(Entry entry) {
+    return entry.type != RedisType.STRING && entry.length > 1;
+  }
+
+  /**
+   * Replaces the elements of {@code entry} with about {@code count} entries from {@code cursor}.
+   * Returns the next cursor, which is 0 at the end, or null if the key was skipped.
+   */
+  @Nullable String readChunk(Entry entry, String cursor, long count) throws IOException {
+    Reply reply =
+        client.sendCommand(node, entry.type.createChunkCommand(entry.key, cursor, count)).join();
+    if (!checkReply(entry.key, reply)) {
+      return null;
+    }
+    if (entry.type == RedisType.LIST) {
+      entry.elements = convertElements(reply.value());
+      return entry.elements.size() < count ? "0" : Long.toString(Long.parseLong(cursor) + count);
+    }
+    entry.elements = convertElements(reply.getList().get(1));
+    return entry.elements.isEmpty() || checkFieldExpiry(entry)
+        ? new String(convertElements(reply.getList().get(0)).getFirst(), US_ASCII)
+        : null;
+  }
+
+  /**
+   * Reads the expiry time of {@code entry}, whose chunks had {@code count} entries. Returns false
+   * if the key has vanished or was skipped.
+   */
+  boolean finishChunks(Entry entry, long count) throws IOException {
+    Reply expiry = client.sendCommand(node, createExpiryCommand(entry)).join();
+    if (!checkReply(entry.key, expiry)) {
+      return false;
+    }
+    if (count == 0 || expiry.getLong() == ABSENT_KEY_EXPIRY) {
+      report.countVanishedKey();
+      return false;
+    }
+    if (entry.type == RedisType.LIST && count != entry.length) {
+      report.skipKey(entry.key, "it changed its length during the import; repeat the import");
+      return false;
+    }
+    storeValue(entry, entry.elements, expiry.getLong());
+    return true;
   }
 
   private long getExpansionLimit() {
@@ -315,9 +379,10 @@ final class RedisReader {
             reply -> reply.value() instanceof Long usage ? usage : reply.isSuccess() ? 0L : -1L);
   }
 
-  private List<Entry> readValues(List<Entry> entries) throws IOException {
+  private List<Entry> readValues(List<Entry> batch) throws IOException {
+    List<Entry> entries = batch.stream().filter(entry -> !entry.chunked).toList();
     var replies = entries.stream().map(this::requestValue).toList();
-    List<Entry> accepted = new ArrayList<>();
+    List<Entry> accepted = new ArrayList<>(batch.stream().filter(entry -> entry.chunked).toList());
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
       if (!checkReply(entry.key, replies.get(index).join())) {
@@ -328,6 +393,10 @@ final class RedisReader {
       } else if (entry.expiryChanged) {
         report.skipKey(
             entry.key, "it changed its expiry time during the import; repeat the import");
+      } else if (isDivisible(entry)
+          && entry.type.computeValueBytes(entry.elements) > Records.MAX_PAYLOAD_BYTES) {
+        entry.chunked = true;
+        accepted.add(entry);
       } else if (checkSize(entry, entry.type.computeValueBytes(entry.elements))
           && checkFieldExpiry(entry)) {
         accepted.add(entry);

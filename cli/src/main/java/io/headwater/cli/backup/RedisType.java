@@ -40,6 +40,18 @@ enum RedisType {
         .orElse(null);
   }
 
+  /** Returns the number of elements of a reply that each entry takes. */
+  int getEntryWidth() {
+    return this == HASH || this == ZSET ? 2 : 1;
+  }
+
+  /** Returns the command that reads about {@code count} entries. A list's cursor is an index. */
+  byte[][] createChunkCommand(byte[] key, String cursor, long count) {
+    return this == LIST
+        ? createCommand(readCommand, key, cursor, Long.toString(Long.parseLong(cursor) + count - 1))
+        : createCommand(name().charAt(0) + "SCAN", key, cursor, "COUNT", Long.toString(count));
+  }
+
   byte[][] createLengthCommand(byte[] key) {
     return createCommand(lengthCommand, key);
   }
@@ -70,8 +82,7 @@ enum RedisType {
     if (this == STRING) {
       return elements.getFirst().length;
     }
-    long bytes =
-        computeVarintBytes(this == HASH || this == ZSET ? elements.size() / 2 : elements.size());
+    long bytes = computeVarintBytes(elements.size() / getEntryWidth());
     for (int index = 0; index < elements.size(); index++) {
       int length = this == ZSET && index % 2 == 1 ? Double.BYTES : elements.get(index).length;
       bytes += computeVarintBytes(length) + length;

@@ -102,6 +102,48 @@ class ImportTest {
   }
 
   @Test
+  void importsCollectionsAboveTheValueLimitInChunks() throws IOException {
+    String address = startValkey();
+    deployment.start(1, 1);
+    SiteClient valkey = deployment.registerResource(new SiteClient(List.of(address)));
+    for (String add :
+        List.of(
+            "'HSET', KEYS[1], member, index",
+            "'RPUSH', KEYS[1], member",
+            "'SADD', KEYS[1], member",
+            "'ZADD', KEYS[1], index / 3, member")) {
+      String script =
+          "for index = 1, 20000 do local member = string.rep('m', 900) .. index; redis.call(%s) end"
+              .formatted(add);
+      runCommand(valkey, "EVAL", script, "1", add.split("'", -1)[1]);
+    }
+    runCommand(valkey, "PEXPIREAT", "ZADD", "4000000000456");
+
+    CommandResult result = runImport(address);
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(result.parseOutput().required("imported_count").asInt()).isEqualTo(4);
+    SiteClient site = deployment.getClient(SOURCE);
+    assertThat(site.sendToNode(site.getNodes().getFirst(), "DBSIZE").join().getLong()).isEqualTo(4);
+    String member = "m".repeat(900) + 12345;
+    for (String command :
+        List.of(
+            "HLEN HSET",
+            "HGET HSET " + member,
+            "PEXPIRETIME HSET",
+            "LRANGE RPUSH 0 -1",
+            "SCARD SADD",
+            "SISMEMBER SADD " + member,
+            "ZRANGE ZADD 0 -1 WITHSCORES",
+            "PEXPIRETIME ZADD")) {
+      String[] arguments = command.split(" ", -1);
+      assertThat(runCommand(site, arguments).equals(runCommand(valkey, arguments)))
+          .as("%.20s", command)
+          .isTrue();
+    }
+  }
+
+  @Test
   void importsAllPrimariesOfACluster() throws IOException {
     List<String> addresses =
         List.of(startValkey("--cluster-enabled", "yes"), startValkey("--cluster-enabled", "yes"));

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -30,6 +34,39 @@ class LostWritesTest {
           "RPUSH list lost", "LREM list 0 lost");
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
+
+  @Test
+  void listsACollectionAboveTheValueLimitAsOneKey() throws IOException {
+    deployment.start(2, 1, "--set=cluster.partition_count=1");
+    deployment.runLocal("link", "cut", "--reset");
+    deployment.runAdmin(TARGET, "promote", "--yes").assertSuccess();
+    List<String> elements =
+        IntStream.range(0, 200).mapToObj(index -> "x".repeat(100_000) + index).toList();
+    sendCommands(
+        SOURCE, List.of("SET before v", "RPUSH list " + String.join(" ", elements), "SET after v"));
+    deployment.runLocal("link", "heal");
+    awaitLostWriteCount(3);
+
+    assertThat(deployment.runAdmin(SOURCE, "lost-writes", "list").output().lines()).hasSize(5);
+    JsonNode listing = deployment.runAdmin(SOURCE, "lost-writes", "list", "--json").parseJson();
+    assertThat(listing.required("count").asInt()).isEqualTo(3);
+    Map<String, List<String>> listed = new HashMap<>();
+    for (JsonNode write : listing.required("writes")) {
+      listed.put(
+          write.required("key").asText(),
+          write
+              .required("elements_base64")
+              .valueStream()
+              .map(
+                  element ->
+                      new String(
+                          Base64.getDecoder().decode(element.asText()), StandardCharsets.UTF_8))
+              .toList());
+    }
+    assertThat(
+            listed.equals(Map.of("before", List.of("v"), "list", elements, "after", List.of("v"))))
+        .isTrue();
+  }
 
   @Test
   void resolvesLostTransactionsWithoutDuplicatesOrRevivals() throws IOException {

@@ -82,7 +82,10 @@ public final class BlockedCommand implements Connection.CloseListener {
             sizesByKey.remove(key);
           } else {
             sizesByKey.put(
-                key, new RecordSize(BlockingHandler.countElements(record), record.length));
+                key,
+                new RecordSize(
+                    BlockingHandler.countElements(record),
+                    BlockingHandler.estimateWrittenBytes(record)));
           }
           waiters.shareSize(key, sizesByKey.get(key));
         }

@@ -132,7 +132,7 @@ public final class ChangeQueue {
     if (observedStart.isAfter(position) || !observedEnd.equals(applied.position())) {
       return Math.min(
           applied.queueEndOffset() - applied.queueStart().byteOffset(),
-          KeyValueService.MAX_OPERATION_BYTES);
+          KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES);
     }
     Map.Entry<Version, Long> row = largeRows.ceilingEntry(position);
     return row != null

@@ -1,6 +1,7 @@
 package io.headwater.partition.leader;
 
 import io.headwater.delta.Deltas;
+import io.headwater.delta.PageDeltas;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -20,8 +21,11 @@ public interface KeyStates {
    */
   default byte @Nullable [] encodeDelta(Key key, byte @Nullable [] record) {
     KeyState previous = record == null ? null : getKeyState(key);
-    return record == null || previous == null || previous.record() == null
-        ? null
+    if (record == null || previous == null || previous.record() == null) {
+      return null;
+    }
+    return key.hasSuffix()
+        ? PageDeltas.encodeDelta(previous.record(), record)
         : Deltas.encodeDelta(previous.record(), record);
   }
 }

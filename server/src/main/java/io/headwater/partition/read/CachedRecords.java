@@ -14,11 +14,19 @@ final class CachedRecords {
 
   static final int MAX_KEY_COUNT = 256;
 
+  private final PartitionStore store;
+  private final byte @Nullable [] storeHeader;
   private final List<Key> keys;
   private final byte[] @Nullable [] records;
   private int lastIndex;
 
-  private CachedRecords(List<Key> keys, byte[] @Nullable [] records) {
+  private CachedRecords(
+      PartitionStore store,
+      byte @Nullable [] storeHeader,
+      List<Key> keys,
+      byte[] @Nullable [] records) {
+    this.store = store;
+    this.storeHeader = storeHeader;
     this.keys = keys;
     this.records = records;
   }
@@ -26,9 +34,15 @@ final class CachedRecords {
   /**
    * Copies the records of {@code keys}, except those in {@code committedStates}. Returns null if
    * one is not cached, or if all together are too large.
+   *
+   * @param storeHeader the header that {@code store} had before this call; null if it may have
+   *     unpublished pages
    */
   static @Nullable CachedRecords tryLoadRecords(
-      PartitionStore store, List<Key> keys, Map<Key, KeyState> committedStates) {
+      PartitionStore store,
+      byte @Nullable [] storeHeader,
+      List<Key> keys,
+      Map<Key, KeyState> committedStates) {
     if (keys.size() > MAX_KEY_COUNT) {
       return null;
     }
@@ -49,7 +63,7 @@ final class CachedRecords {
       }
       records[index] = record;
     }
-    return new CachedRecords(keys, records);
+    return new CachedRecords(store, storeHeader, keys, records);
   }
 
   /**
@@ -64,5 +78,14 @@ final class CachedRecords {
       lastIndex = lastIndex + 1 == records.length ? 0 : lastIndex + 1;
     }
     return null;
+  }
+
+  /**
+   * Returns a page of a collection, or null if it is not cached or may be newer than its header.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each batch has a new header array.
+  byte @Nullable [] findPage(Key key) {
+    byte[] page = storeHeader == null ? null : store.findCachedRecord(key);
+    return page != null && page.length > 0 && store.getHeader() == storeHeader ? page : null;
   }
 }

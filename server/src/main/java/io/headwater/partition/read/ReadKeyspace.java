@@ -99,6 +99,9 @@ final class ReadKeyspace implements Keyspace {
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
+    if (key.hasSuffix()) {
+      return readPage(key);
+    }
     checkKeyAccess(key);
     byte[] record = findCachedRecord(key);
     if (record == null) {
@@ -111,6 +114,15 @@ final class ReadKeyspace implements Keyspace {
       checkExpiry(Records.getExpiryMillis(record));
     }
     return record;
+  }
+
+  /** The header of a paged collection is never one of {@link #committedStates}. */
+  private byte @Nullable [] readPage(Key key) {
+    byte[] page = cachedRecords == null ? null : cachedRecords.findPage(key);
+    if (page == null && !snapshot) {
+      throw new SnapshotRequiredException();
+    }
+    return page != null ? page : view.getRecord(key);
   }
 
   private byte @Nullable [] findCachedRecord(Key key) {

@@ -1,5 +1,6 @@
 package io.headwater.partition.read;
 
+import io.headwater.collection.PagedHeader;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.QuarantinedKeyException;
@@ -248,7 +249,11 @@ public final class ReadPipeline {
                 && overlay.selectStates(StoreHeader.decodeHeader(header)).isEmpty()
             ? Overlay.EMPTY
             : overlay;
-    CachedRecords records = CachedRecords.tryLoadRecords(store, keys, selected.states);
+    boolean published =
+        !SlotGroups.containsKey(initialFilter.undoGroups(), keys.getFirst())
+            && !hasFilterChanged(initialFilter);
+    CachedRecords records =
+        CachedRecords.tryLoadRecords(store, published ? header : null, keys, selected.states);
     return records != null
         && executeOperation(
                 operation, CostClass.EVENT_LOOP, records, selected, initialAccessNumber, false)
@@ -312,7 +317,10 @@ public final class ReadPipeline {
         continue;
       }
       KeyState state = findVisibleState(node.mutation);
-      if (state == null || node.entry.role != replica.getAppliedState().role()) {
+      // The overlay lacks the pages that were changed with a header.
+      if (state == null
+          || (state.record() != null && PagedHeader.isHeader(state.record()))
+          || node.entry.role != replica.getAppliedState().role()) {
         return null;
       }
       committedStates.put(key, state);
@@ -439,6 +447,8 @@ public final class ReadPipeline {
       return keyspace.isExpiredKeyRead() ? Outcome.EXPIRED_KEY_READ : Outcome.SUCCEEDED;
     } catch (QuarantinedKeyException _) {
       return Outcome.KEY_QUARANTINED;
+    } catch (SnapshotRequiredException _) {
+      return Outcome.SNAPSHOT_REQUIRED;
     } catch (TimeSliceException _) {
       return Outcome.TOO_SLOW;
     } catch (RequestBudget.RefusedException _) {

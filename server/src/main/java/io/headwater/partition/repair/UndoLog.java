@@ -84,6 +84,18 @@ public final class UndoLog {
     return rowBytes;
   }
 
+  /** Returns whether {@link #changeKey} has changed {@code key} since its last publication. */
+  public static boolean hasUnpublishedChange(PartitionLeader leader, Key key) {
+    return findRow(leader, key, leader.getPendingState().getKeyState(key)) != null;
+  }
+
+  /** Returns the evaluated state of {@code key} without its unpublished changes. */
+  public static @Nullable KeyState findPublishedState(PartitionLeader leader, Key key) {
+    KeyState current = leader.getPendingState().getKeyState(key);
+    UndoRow row = findRow(leader, key, current);
+    return row == null ? current : row.computeState(key, current);
+  }
+
   /** Makes the unpublished changes of {@code groups} visible, all with the leader's entry. */
   public static void publishGroups(PartitionLeader leader, long groups) {
     PartitionState state = leader.getPendingState().getState();

@@ -1,5 +1,6 @@
 package io.headwater.partition.write;
 
+import io.headwater.collection.GarbageRow;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
@@ -12,11 +13,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Deletes the expired keys of a source partition. Beyond keeping up with the expiring records that
- * clients write, a node has one batch of a backlog in flight (journal/background-writes.md).
+ * Deletes the expired keys of a source partition, and the pages of its deleted collections. Beyond
+ * keeping up with the expiring records that clients write, a node has one batch of a backlog in
+ * flight (journal/background-writes.md).
  */
 final class KeyExpirer {
   private static final int BATCH_SIZE = 64;
+  private static final int MAX_BATCH_PAGES = 128;
 
   /** This many keys of the greatest length fit in one write. */
   private static final int MAX_DELETION_KEYS = 256;
@@ -67,7 +70,8 @@ final class KeyExpirer {
         replica
             .getStore()
             .findExpiredKeys(replica.getContext().clock().getWallTimeMillis(), BATCH_SIZE);
-    if (keys.size() < BATCH_SIZE) {
+    boolean backlog = keys.size() == BATCH_SIZE || keys.stream().anyMatch(Key::hasSuffix);
+    if (!backlog) {
       allowance = 0;
     } else if (allowance >= BATCH_SIZE) {
       allowance -= BATCH_SIZE;
@@ -76,8 +80,7 @@ final class KeyExpirer {
     }
     if (!keys.isEmpty()) {
       batchInFlight = true;
-      pipeline.accept(
-          new Deletion(keys, succeeded -> finishBatch(succeeded && keys.size() == BATCH_SIZE)));
+      pipeline.accept(new Deletion(keys, succeeded -> finishBatch(succeeded && backlog)));
     }
   }
 
@@ -89,7 +92,7 @@ final class KeyExpirer {
     }
   }
 
-  /** Reads keys, which deletes those that have expired. */
+  /** Reads keys, which deletes those that have expired. A sub-row is a {@link GarbageRow}. */
   private final class Deletion implements Operation {
     private final List<Key> keys;
     private final Consumer<Boolean> onFinished;
@@ -112,7 +115,14 @@ final class KeyExpirer {
 
     @Override
     public void execute(Keyspace keyspace) {
-      keys.forEach(keyspace::hasRecord);
+      int pageCount = 0;
+      for (Key key : keys) {
+        if (!key.hasSuffix()) {
+          var _ = keyspace.hasRecord(key);
+        } else if (pageCount < MAX_BATCH_PAGES) {
+          pageCount += GarbageRow.deletePages(keyspace, key, MAX_BATCH_PAGES - pageCount);
+        }
+      }
     }
 
     @Override

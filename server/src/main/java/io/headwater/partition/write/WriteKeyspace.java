@@ -1,5 +1,6 @@
 package io.headwater.partition.write;
 
+import io.headwater.collection.PagedHeader;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.WriteSet;
@@ -109,7 +110,7 @@ final class WriteKeyspace implements Keyspace {
   @Override
   public void putRecord(Key key, byte[] record) {
     long expiryMillis = Records.getExpiryMillis(record);
-    if (expiryMillis <= timeMillis) {
+    if (expiryMillis <= timeMillis && !key.hasSuffix()) {
       deleteRecord(key);
     } else {
       expiringRecordCount += expiryMillis == Records.NO_EXPIRY ? 0 : 1;
@@ -189,21 +190,33 @@ final class WriteKeyspace implements Keyspace {
     if (writes.exceedsByteLimit() || writes.exceedsKeyLimit(/* countingConfirmedKeys= */ true)) {
       return Failure.TOO_LARGE;
     }
-    return leader.getReplica().getContext().diskFull().getAsBoolean()
-            && writes.getRecords().entrySet().stream()
-                .anyMatch(staged -> needsDiskSpace(staged.getKey(), staged.getValue()))
+    return leader.getReplica().getContext().diskFull().getAsBoolean() && needsDiskSpace()
         ? Failure.DISK_FULL
         : null;
   }
 
-  /** A smaller record frees space, but only after it has been written whole. */
-  private boolean needsDiskSpace(Key key, byte @Nullable [] record) {
-    if (record == null || !changesRecord(key)) {
-      return false;
+  /** The pages and headers of collections count as one record. */
+  private boolean needsDiskSpace() {
+    long previousPagedBytes = 0;
+    long pagedBytes = 0;
+    for (Map.Entry<Key, byte @Nullable []> staged : writes.getRecords().entrySet()) {
+      byte[] record = staged.getValue();
+      KeyMetadata previous = states.getKeyMetadata(staged.getKey());
+      int previousBytes = previous == null ? 0 : previous.recordBytes();
+      if (staged.getKey().hasSuffix() || (record != null && PagedHeader.isHeader(record))) {
+        previousPagedBytes += previousBytes;
+        pagedBytes += record == null ? 0 : record.length;
+      } else if (record != null && needsDiskSpace(previousBytes, record.length)) {
+        return true;
+      }
     }
-    KeyMetadata previous = states.getKeyMetadata(key);
-    int freedBytes = previous == null ? 0 : previous.recordBytes() - record.length;
-    return freedBytes <= 0 || record.length > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
+    return pagedBytes > 0 && needsDiskSpace(previousPagedBytes, pagedBytes);
+  }
+
+  /** A smaller record frees space, but only after it has been written whole. */
+  private static boolean needsDiskSpace(long previousBytes, long nextBytes) {
+    long freedBytes = previousBytes - nextBytes;
+    return freedBytes <= 0 || nextBytes > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
   }
 
   /** Computes the deltas that {@link #writeChanges} would otherwise compute. */
@@ -218,11 +231,15 @@ final class WriteKeyspace implements Keyspace {
     entry = leader.getEntryBuilder().getPendingEntry();
     // A change can depend on a key that the operation has only read, or has left unchanged.
     boolean transactional = atomic && accessesSeveralKeys;
+    var subRows = new SubRowWriter(leader);
     writes
         .getRecords()
         .forEach(
             (key, record) -> {
-              if (changesRecord(key)) {
+              if (key.hasSuffix()) {
+                subRows.addSubRow(key, record);
+              } else if (changesRecord(key)) {
+                subRows.observeChange(key, record);
                 leader
                     .getEntryBuilder()
                     .writeRecord(
@@ -236,12 +253,15 @@ final class WriteKeyspace implements Keyspace {
                 writes.confirmRecord(key);
               }
             });
+    subRows.writeSubRows(deltas);
     observer.observeWrites(writes);
   }
 
   private void recordAccess(Key key) {
-    accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
-    lastAccessedKey = key;
+    if (!key.hasSuffix()) {
+      accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
+      lastAccessedKey = key;
+    }
   }
 
   /** Returns whether the staged {@code key} needs a new version. */
@@ -251,9 +271,9 @@ final class WriteKeyspace implements Keyspace {
 
   /** The delete is committed before the answer, so a slower clock cannot revive the key. */
   private boolean deleteIfExpired(Key key, KeyMetadata metadata) {
-    boolean expired = metadata.expiryMillis() <= timeMillis;
+    boolean expired = metadata.expiryMillis() <= timeMillis && !key.hasSuffix();
     if (expired) {
-      expiredKeyIndexes.put(key, writes.getKeyCount());
+      expiredKeyIndexes.put(key, writes.getKeyCount() - writes.getSubRowCount());
       deleteRecord(key);
     }
     return expired;

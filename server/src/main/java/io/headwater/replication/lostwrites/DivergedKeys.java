@@ -28,7 +28,8 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
     int slotGroup = key.getSlotGroup();
     GroupState.Divergence divergence = state.groups.getValue(slotGroup).divergence();
     DivergedGroup group = findGroup(slotGroup);
-    if (divergence == null || group == null) {
+    // A paged collection is listed by its header, which every change of a page has written.
+    if (divergence == null || group == null || key.hasSuffix()) {
       return Verdict.NONE;
     }
     byte[] record = published == null ? null : published.record();
@@ -47,6 +48,11 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
       return Verdict.QUARANTINE;
     }
     return existedAtFork(group, next) ? Verdict.LIST : Verdict.NONE;
+  }
+
+  /** Returns whether any change of {@code key} lists its {@code published} record. */
+  boolean isLost(Key key, KeyState published) {
+    return classifyChange(key, published, published) != Verdict.NONE;
   }
 
   @Override

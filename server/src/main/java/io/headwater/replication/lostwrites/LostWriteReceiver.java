@@ -2,7 +2,10 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.collection.PageTree;
+import io.headwater.collection.PagedHeader;
 import io.headwater.link.Statement;
+import io.headwater.partition.write.SubRowWriter;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -148,12 +151,14 @@ public final class LostWriteReceiver {
       if (!permitted) {
         return false;
       }
+      var subRows = new SubRowWriter(context.leader());
       for (Statement write : writes) {
-        context
-            .getEntryBuilder()
-            .writeRecord(
-                Statements.getKey(write), Statements.getWholeRecord(write), writes.size() > 1);
+        Key key = Statements.getKey(write);
+        byte[] record = Statements.getWholeRecord(write);
+        subRows.observeChange(key, record);
+        context.getEntryBuilder().writeRecord(key, record, writes.size() > 1);
       }
+      subRows.writeSubRows(null);
     }
     context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;
@@ -172,9 +177,17 @@ public final class LostWriteReceiver {
   }
 
   private boolean hasEqualRecord(Statement lostWrite) {
-    KeyState current = context.getPendingState().getKeyState(Statements.getKey(lostWrite));
-    return Arrays.equals(
-        current == null ? null : current.record(), Statements.getWholeRecord(lostWrite));
+    Key key = Statements.getKey(lostWrite);
+    byte[] current = readRecord(key);
+    byte[] lost = Statements.getWholeRecord(lostWrite);
+    return (current != null && lost != null && PagedHeader.isHeader(current))
+        ? new PageTree(key, PagedHeader.decodeHeader(current), this::readRecord).hasValue(lost)
+        : Arrays.equals(current, lost);
+  }
+
+  private byte @Nullable [] readRecord(Key key) {
+    KeyState state = context.getPendingState().getKeyState(key);
+    return state == null ? null : state.record();
   }
 
   /**

@@ -26,6 +26,7 @@ final class RestorePage {
   /** Null if no row was left to read. */
   @Nullable Row lastRow;
 
+  private final PartitionView view;
   private final boolean incomplete;
   private final List<Row> openGroup = new ArrayList<>();
   private long groupRowCount;
@@ -35,6 +36,7 @@ final class RestorePage {
 
   /** Reads the first page of {@code source}. */
   RestorePage(PartitionView view, Groups source) {
+    this.view = view;
     incomplete = source.grouping() == Incident.Grouping.INCOMPLETE_SLOTS;
     source.scanRows(view, this::addRow);
     closeGroup();
@@ -65,6 +67,7 @@ final class RestorePage {
     groupBytes += row.content().getByteCount();
     if (groupRowCount <= KeyValueService.MAX_OPERATION_KEYS
         && groupBytes <= KeyValueService.MAX_OPERATION_BYTES
+        && !LostCollections.exceedsRecordSize(row.content())
         && !(incomplete && row.content().marked())) {
       openGroup.add(row);
     }
@@ -80,7 +83,10 @@ final class RestorePage {
       refusedCount += groupRowCount;
     } else if (groupRowCount > 0) {
       openGroup.sort(Comparator.comparing(row -> row.content().version()));
-      groups.add(List.copyOf(openGroup));
+      groups.add(
+          openGroup.stream()
+              .map(row -> row.withRecord(LostCollections.readRecord(view, row.content())))
+              .toList());
     }
     pageRowCount += groupRowCount;
     pageBytes += groupBytes;

@@ -2,6 +2,7 @@ package io.headwater.replication.lostwrites;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.collection.PagedHeader;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
@@ -62,14 +63,36 @@ public final class UnresolvedWriteTable {
       boolean quarantined,
       boolean uncertain,
       @Nullable Version fork) {
-    public int getByteCount() {
-      return key.getBytes().length + (record == null ? 0 : record.length);
+    /** Returns the size of the key and the value. */
+    public long getByteCount() {
+      PagedHeader header = LostCollections.findHeader(this);
+      return key.getBytes().length
+          + (header != null ? header.byteCount() : record == null ? 0 : record.length);
     }
   }
 
   /** A stored row, and the prefix that it shares with the other rows of its group. */
   public record Row(byte[] rowKey, byte[] groupPrefix, long epoch, Content content) {
-    public UnresolvedWrite describeWrite() {
+    Row withRecord(byte @Nullable [] record) {
+      return new Row(
+          rowKey,
+          groupPrefix,
+          epoch,
+          new Content(
+              content.key,
+              content.version,
+              record,
+              content.marked,
+              content.groupId,
+              content.superseded,
+              content.replacedBy,
+              content.quarantined,
+              content.uncertain,
+              content.fork));
+    }
+
+    /** {@code record} is the value, or a part of it; see {@link LostCollections}. */
+    public UnresolvedWrite describeWrite(byte @Nullable [] record, boolean continuation) {
       byte[] key = content.key.getBytes();
       int epochNumber = Epochs.getNumber(epoch);
       String group =
@@ -80,7 +103,8 @@ public final class UnresolvedWriteTable {
       return new UnresolvedWrite(
           key,
           content.version,
-          content.record,
+          record,
+          continuation,
           content.superseded,
           content.quarantined,
           content.uncertain,

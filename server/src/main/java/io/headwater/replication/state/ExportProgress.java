@@ -2,10 +2,13 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.LinearHistory;
 import io.headwater.replication.protocol.SlotGroupMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -43,6 +46,9 @@ public final class ExportProgress {
 
   /** The group of each lost transaction by its sequence. Loaded once per Raft term. */
   public @Nullable Long2LongMap groupIds;
+
+  /** How many entries of each lost paged collection this leader has copied. Not stored. */
+  public final Map<Key, Integer> copiedEntryCounts = new HashMap<>();
 
   public ExportProgress(IntFunction<@Nullable DivergedGroup> groups) {
     this(SlotGroupMap.computeValues(slotGroup -> Optional.ofNullable(groups.apply(slotGroup))));

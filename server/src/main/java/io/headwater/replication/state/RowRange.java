@@ -24,8 +24,12 @@ public record RowRange(byte[] firstKey, byte[] endKey) {
 
   /** Returns the part of this range above {@code rowKey}. */
   public RowRange skipThrough(byte[] rowKey) {
-    byte[] successor = Arrays.copyOf(rowKey, rowKey.length + 1);
-    return Arrays.compareUnsigned(successor, firstKey) > 0 ? new RowRange(successor, endKey) : this;
+    return skipTo(Arrays.copyOf(rowKey, rowKey.length + 1));
+  }
+
+  /** Returns the part of this range from {@code rowKey} on. */
+  public RowRange skipTo(byte[] rowKey) {
+    return Arrays.compareUnsigned(rowKey, firstKey) > 0 ? new RowRange(rowKey, endKey) : this;
   }
 
   /** See {@link PartitionView#scanTable}. */

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the position at which the key was written
  * @param record null for a delete
+ * @param continuation whether {@code record} has further entries of the previous write, whose
+ *     collection exceeds the limit of a record
  * @param superseded whether the new source had, or may have had, a newer state of the key
  * @param quarantined whether this site refuses reads of the key until the write is resolved
  * @param uncertain whether the key was absent here, and it is unknown if a lost write deleted it
@@ -18,6 +20,7 @@ public record UnresolvedWrite(
     byte[] key,
     Version version,
     byte @Nullable [] record,
+    boolean continuation,
     boolean superseded,
     boolean quarantined,
     boolean uncertain,

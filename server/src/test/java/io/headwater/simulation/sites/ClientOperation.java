@@ -165,7 +165,11 @@ final class ClientOperation implements Operation {
     entryIndex = UnappliedWrites.trackEntryIndex(unwrapKeyspace(keyspace));
     long expiryMillis =
         kind == Kind.EXPIRE ? timeMillis + 1 + writeId * 397L % 3000 : Records.NO_EXPIRY;
-    Arrays.setAll(readRecords, index -> keyspace.getRecord(keys.get(index).key));
+    Arrays.setAll(
+        readRecords,
+        index ->
+            keys.get(index)
+                .readValue(keyspace.getRecord(keys.get(index).key), keyspace::getRecord));
     if (kind != Kind.READ) {
       executedEpoch = keyspace.getEpoch();
     }
@@ -193,7 +197,12 @@ final class ClientOperation implements Operation {
                 computeAmount(index),
                 writeId % 4 * bodyBytes,
                 expiryMillis);
-        keyspace.putRecord(key, writtenRecords[index]);
+        PagedValues pagedValues = keys.get(index).pagedValues;
+        if (pagedValues == null) {
+          keyspace.putRecord(key, writtenRecords[index]);
+        } else {
+          pagedValues.writeValue(keyspace, writtenRecords[index], kind == Kind.REPLACE);
+        }
       }
     }
   }
@@ -208,14 +217,16 @@ final class ClientOperation implements Operation {
               ? Records.NO_EXPIRY
               : timeMillis + 1 + writeId * 397L % 3000 + Duration.ofDays(writeId % 4).toMillis();
 
-      record = Values.replaceExpiry(record, expiryMillis);
+      record = Records.replaceExpiry(record, expiryMillis);
     }
     writtenRecords[0] = record;
     keys.getFirst().getTimeline(partitionLog.site).samePayloadWrites.add(this);
     if (Arrays.equals(record, readRecords[0])) {
       keyspace.confirmRecord(keys.getFirst().key);
     } else {
-      keyspace.putRecord(keys.getFirst().key, record);
+      Key key = keys.getFirst().key;
+      keyspace.putRecord(
+          key, Records.replaceExpiry(keyspace.getRecord(key), Records.getExpiryMillis(record)));
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /** Submits operations and passes their results to the checkers. */
 final class Clients {
-  private static final int HOT_KEY_COUNT = 12;
+  static final int HOT_KEY_COUNT = 12;
   private static final List<Kind> ACCOUNT_WRITE_KINDS =
       List.of(
           Kind.TRANSFER,

@@ -78,6 +78,7 @@ final class Convergence {
     }
     compareReplicas();
     history.transactions.checkFinalState();
+    NoLeakedPages.checkSource(deployment, source);
     BoundedResources.checkIdleSnapshots(deployment);
     deployment.log.throwIfViolated();
   }

@@ -46,6 +46,15 @@ final class ExtendedSimulationTest {
         "rollbacks of a site");
   }
 
+  @Test
+  void keepsAllPromisesWithPagedCollections() {
+    runUntilReached(
+        SimulationRun.FIRST_PAGED_SEED,
+        "pages applied",
+        "lost paged collections listed",
+        "lost writes repeated");
+  }
+
   private static void runUntilReached(long firstSeed, String... eventNames) {
     Set<String> missingEvents = new ConcurrentSkipListSet<>(List.of(eventNames));
     for (long start = firstSeed;

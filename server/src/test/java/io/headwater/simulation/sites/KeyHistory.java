@@ -3,6 +3,7 @@ package io.headwater.simulation.sites;
 import io.headwater.record.Key;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Every write of one key, and every state that the key has had at each site. */
@@ -105,6 +106,10 @@ final class KeyHistory {
   }
 
   final Key key;
+
+  /** Null if the values are strings. */
+  PagedValues pagedValues;
+
   final int partition;
   final SourceWrite initialAbsence = new SourceWrite(this);
 
@@ -142,5 +147,15 @@ final class KeyHistory {
   @Override
   public String toString() {
     return "key=" + key;
+  }
+
+  /** Returns the value in the stored {@code record}, and in the pages that it refers to. */
+  byte[] readValue(byte[] record, Function<Key, byte[]> pageReader) {
+    return pagedValues == null ? record : pagedValues.readValue(record, pageReader);
+  }
+
+  /** Like {@link #readValue}, for a record whose pages may not be written yet. */
+  byte[] findValue(byte[] record) {
+    return pagedValues == null ? record : pagedValues.findValue(record);
   }
 }

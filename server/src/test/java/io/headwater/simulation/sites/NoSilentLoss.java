@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.collection.CollectionStore;
 import io.headwater.record.Key;
 import io.headwater.replication.state.UnresolvedWrite;
 import java.util.ArrayList;
@@ -63,20 +64,24 @@ final class NoSilentLoss {
     for (UnresolvedWrite row : rows) {
       history.log.countEvent("lost writes listed");
       KeyHistory key = history.getKey(new Key(row.key()));
-      if (row.record() != null
+      byte[] value = key.readValue(row.record(), _ -> null);
+      if (row.record() != null && row.record().length > CollectionStore.MAX_PACKED_BYTES) {
+        history.log.countEvent("lost paged collections listed");
+      }
+      if (value != null
           && key.getTimeline(site).abandonedWrites.stream()
-              .noneMatch(abandoned -> hasRecordOrSuccessor(abandoned, row.record()))
-          && !mayLookReassigned(history.getLog(site, key.partition), key, row.record())) {
+              .noneMatch(abandoned -> hasRecordOrSuccessor(abandoned, value))
+          && !mayLookReassigned(history.getLog(site, key.partition), key, value)) {
         history.log.reportViolation(
             NoSilentLoss.class,
             "%s lists %s of %s, which it has not lost"
-                .formatted(site, Values.describeRecord(row.record()), key));
+                .formatted(site, Values.describeRecord(value), key));
       }
       unlistedWrites.removeIf(
           dropped ->
               dropped.site.equals(site)
                   && dropped.write.key.equals(key)
-                  && hasRecordOrSuccessor(dropped.write, row.record()));
+                  && hasRecordOrSuccessor(dropped.write, value));
     }
     for (DroppedWrite dropped : unlistedWrites) {
       if (dropped.site.equals(site) && !mayBeResolved(dropped)) {

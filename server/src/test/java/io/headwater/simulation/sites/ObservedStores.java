@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.record.KeyState;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
@@ -28,7 +29,8 @@ final class ObservedStores {
 
   private ObservedStores() {}
 
-  static NodeStore observeStore(NodeStore store, Site site, Deployment deployment) {
+  static NodeStore observeStore(NodeStore store, SiteNode node, Deployment deployment) {
+    Site site = node.site;
     return decorate(
         NodeStore.class,
         store,
@@ -36,6 +38,7 @@ final class ObservedStores {
           Object result = proceed.get();
           if (result instanceof PartitionStore opened
               && (int) arguments[0] < deployment.parameters.partitionCount()) {
+            node.openedStores.put((int) arguments[0], opened);
             return observePartition(
                 deployment.storeDecorator.apply(
                     CompleteListings.observeStore(opened, deployment.log)),
@@ -156,9 +159,12 @@ final class ObservedStores {
           switch (methodName) {
             case "changeKey" -> {
               var write = (KeyWrite) arguments[0];
-              changes.add(
-                  new CommitHistory.KeyChange(
-                      write.key(), deployment.history.bases.resolveWrite(write)));
+              KeyState next = deployment.history.bases.resolveWrite(write);
+              if (!write.key().hasSuffix()) {
+                changes.add(new CommitHistory.KeyChange(write.key(), next));
+              } else {
+                deployment.log.countEvent("pages applied");
+              }
             }
             case "commit" -> {
               deployment.history.recordBatch(log, before, store, changes);

@@ -40,7 +40,7 @@ final class ReplicaState {
     KeyView readKey(KeyHistory key) {
       try {
         KeyState state = view.getState(key.key);
-        byte[] record = state == null ? null : state.record();
+        byte[] record = state == null ? null : key.readValue(state.record(), view::getRecord);
         return new KeyView(
             record,
             state != null && record == null,

@@ -1,7 +1,10 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.collection.ValueType;
 import io.headwater.config.FailoverConfig;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -30,7 +33,13 @@ final class SimulationRun {
   /** These have three to five sites with automatic failover. */
   static final long FIRST_FAILOVER_SEED = 600_000_000;
 
+  /**
+   * Seeds from this one on are like those of the range that they equal modulo 7, with paged keys.
+   */
+  static final long FIRST_PAGED_SEED = 700_000_000;
+
   final Deployment deployment;
+  private final long rangeSeed;
   private final boolean takeoversOnly;
   private final boolean automaticFailover;
   private final List<FaultInjector.Fault> faults;
@@ -42,10 +51,11 @@ final class SimulationRun {
   /** {@code adjustment} changes the parameters that {@code seed} selects. */
   SimulationRun(long seed, boolean traced, UnaryOperator<RunParameters> adjustment) {
     var random = new SplittableRandom(~seed);
-    boolean extended = seed >= FIRST_EXTENDED_SEED;
-    automaticFailover = seed >= FIRST_FAILOVER_SEED;
+    rangeSeed = findRangeSeed(seed);
+    boolean extended = rangeSeed >= FIRST_EXTENDED_SEED;
+    automaticFailover = rangeSeed >= FIRST_FAILOVER_SEED;
     takeoversOnly =
-        extended ? !automaticFailover && random.nextBoolean() : seed >= FIRST_TAKEOVER_SEED;
+        extended ? !automaticFailover && random.nextBoolean() : rangeSeed >= FIRST_TAKEOVER_SEED;
     RunParameters parameters = RunParameters.drawParameters(random);
     if (extended) {
       parameters = parameters.drawSmallSites(random);
@@ -61,6 +71,9 @@ final class SimulationRun {
       deployment.operator.endedCommands.removalPauses = true;
       deployment.history.synchronousWrites.selectKeys(
           seed % 25 == 4 && deployment.sites.size() > 2 ? 2 : 1);
+    }
+    if (seed >= FIRST_PAGED_SEED) {
+      selectPagedKeys(random);
     }
     if (automaticFailover) {
       var config =
@@ -79,16 +92,37 @@ final class SimulationRun {
       faults.addAll(FaultInjector.drawExtendedFaults(random));
       deployment.sites.getLast().configured = deployment.sites.size() <= 3 || random.nextBoolean();
     }
-    if (seed >= FIRST_COMBINED_SEED) {
+    if (rangeSeed >= FIRST_COMBINED_SEED) {
       faults.addAll(FaultInjector.drawCombinedFaults(random));
-    } else if (seed >= FIRST_RESTORE_SEED) {
+    } else if (rangeSeed >= FIRST_RESTORE_SEED) {
       faults.addAll(FaultInjector.drawRestoreFaults(random));
+    }
+  }
+
+  /** Returns a seed of the range whose sites and faults {@code seed} has. */
+  private static long findRangeSeed(long seed) {
+    return seed < FIRST_PAGED_SEED ? seed : seed % 7 * FIRST_TAKEOVER_SEED;
+  }
+
+  /** Makes four of the hot keys of up to two partitions collections, one of each type. */
+  private void selectPagedKeys(RandomGenerator random) {
+    List<KeyHistory> keys = new ArrayList<>();
+    deployment.history.partitions.stream()
+        .limit(2)
+        .forEach(
+            partition -> partition.keys.stream().limit(Clients.HOT_KEY_COUNT).forEach(keys::add));
+    Collections.shuffle(keys, random);
+    for (ValueType type :
+        List.of(ValueType.HASH, ValueType.LIST, ValueType.SET, ValueType.SORTED_SET)) {
+      KeyHistory key = keys.removeLast();
+      key.pagedValues = new PagedValues(key.key, type);
     }
   }
 
   /** Runs a seed of any range, and puts its event counts into {@code counts} even if it fails. */
   static void runSeed(long seed, boolean traced, Map<String, Long> counts) {
-    if (seed >= FIRST_REDUCED_LIMITS_SEED && seed < FIRST_RESTORE_SEED) {
+    if (findRangeSeed(seed) >= FIRST_REDUCED_LIMITS_SEED
+        && findRangeSeed(seed) < FIRST_RESTORE_SEED) {
       ReducedLimits.runSeed(seed, traced, counts);
     } else {
       new SimulationRun(seed, traced).runAndCountEvents(counts);
@@ -153,7 +187,7 @@ final class SimulationRun {
     deployment.log.traceEvent(() -> "all faults have ended");
     if (automaticFailover) {
       checkFailover();
-    } else if (deployment.simulator.getSeed() >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
+    } else if (rangeSeed >= FIRST_EXTENDED_SEED && random.nextBoolean()) {
       SingleWritableSite.checkWithCutLink(deployment);
     }
     if (faults.contains(FaultInjector.Fault.PERMANENT_SINK_PAUSE)) {

@@ -18,13 +18,16 @@ import io.headwater.simulation.SimulatedHighWaterMark;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.storage.EngineNodeStore;
+import io.headwater.storage.PartitionStore;
 import io.headwater.transport.ClusterVersionRange;
 import io.headwater.wal.HighWaterMark;
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -42,6 +45,10 @@ final class SiteNode {
       RaftConfig.DEFAULT.withLog(new LogConfig(32 << 10, 4 << 20, 64 << 10, Duration.ofMillis(2)));
 
   final Site site;
+
+  /** By partition: the store that this node has opened last. */
+  final Map<Integer, PartitionStore> openedStores = new HashMap<>();
+
   final int nodeId;
   final String name;
   SimulatedProcess process;
@@ -121,7 +128,7 @@ final class SiteNode {
                 process.createScheduler(),
                 syncScheduler,
                 process.createExecutor()),
-            ObservedStores.observeStore(new EngineNodeStore(engine), site, deployment),
+            ObservedStores.observeStore(new EngineNodeStore(engine), this, deployment),
             diskReadDelays,
             /* stealShare= */ () -> 0,
             new SimulatedSiteMarker(served),

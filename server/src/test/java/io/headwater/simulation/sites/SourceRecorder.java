@@ -128,7 +128,7 @@ final class SourceRecorder {
 
   private void recordWrite(KeyChange change, Version version) {
     KeyHistory key = history.getKey(change.key());
-    byte[] record = change.next().record();
+    byte[] record = key.findValue(change.next().record());
     Predicate<SourceWrite> isSameWrite =
         write ->
             write.version.equals(version)

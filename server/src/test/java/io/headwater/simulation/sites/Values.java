@@ -36,11 +36,6 @@ final class Values {
     return Records.createRecord(0, expiryMillis, payload, 0, payload.length);
   }
 
-  static byte[] replaceExpiry(byte[] record, long expiryMillis) {
-    int offset = Records.getPayloadOffset(record);
-    return Records.createRecord(0, expiryMillis, record, offset, record.length - offset);
-  }
-
   /** Returns -1 for null. */
   static int getWriteId(byte[] record) {
     return record == null ? -1 : ByteBuffer.wrap(record).getInt(Records.getPayloadOffset(record));

@@ -1,0 +1,308 @@
+package io.headwater.collection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.delta.Deltas;
+import io.headwater.delta.PageDeltas;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.record.Key;
+import io.headwater.record.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares paged collections with a list in memory, and checks the pages that they store. */
+class CollectionStoreTest {
+  private static final Key KEY = new Key("key".getBytes(UTF_8));
+
+  private record Entry(String member, int score) {}
+
+  private final MemoryKeyspace keyspace = new MemoryKeyspace();
+
+  /** Members with a long common prefix and few scores make a sorted set's tree deep. */
+  @ParameterizedTest
+  @CsvSource({
+    "LIST, 900, 1",
+    "LIST, 3000, 2",
+    "SORTED_SET, 600, 3",
+    "SORTED_SET, 5, 4",
+    "SET, 900, 5",
+    "HASH, 1500, 6"
+  })
+  void keepsTheEntriesOfRandomEdits(ValueType type, int paddingBytes, long seed) {
+    var random = new Random(seed);
+    String padding = "m".repeat(paddingBytes);
+    int maxCount = paddingBytes < 100 ? 60_000 : 2500;
+    List<Entry> expected = new ArrayList<>();
+    int maxLevel = 0;
+    int nextMember = 0;
+    for (int step = 0; step < 400; step++) {
+      boolean growing = step % 200 < 110;
+      IndexSet removed = drawIndexes(random, expected.size(), growing ? 64 : 3);
+      var edit = new CollectionEdit(openCollection(type), removed);
+      List<Entry> added = new ArrayList<>();
+      for (int count = random.nextInt(maxCount / (growing ? 8 : 500)) >> random.nextInt(6);
+          count > 0;
+          count--) {
+        added.add(
+            new Entry(
+                padding + nextMember++, type == ValueType.SORTED_SET ? random.nextInt(-9, 9) : 0));
+      }
+      int insertionIndex =
+          random.nextBoolean()
+              ? random.nextInt(2) * expected.size()
+              : random.nextInt(expected.size() + 1);
+      addEntries(edit, type, insertionIndex, added);
+      List<Entry> next = new ArrayList<>();
+      for (int index = 0; index <= expected.size(); index++) {
+        next.addAll(index == insertionIndex ? added : List.of());
+        if (index < expected.size() && removed.findNextPresent(index) != index) {
+          next.add(expected.get(index));
+        }
+      }
+      PagedHeader previous = findHeader();
+      assertThat(CollectionStore.applyEdit(keyspace, KEY, edit)).isEqualTo(next.size());
+      finishOperation(previous);
+      expected = checkEntries(type, next, random);
+      maxLevel = Math.max(maxLevel, findHeader() == null ? 0 : findHeader().entryRoot().level());
+    }
+    assertThat(maxLevel).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void joinsThePagesThatScatteredRemovalsLeaveSmall() {
+    var edit = new CollectionEdit(openCollection(ValueType.SET));
+    IntStream.range(0, 100_000)
+        .forEach(index -> edit.addMember(("member" + index).getBytes(UTF_8)));
+    CollectionStore.applyEdit(keyspace, KEY, edit);
+    var random = new Random(1);
+    for (int count = 100_000; count > 5000; count--) {
+      var removed = new IndexSet();
+      removed.addIndex(random.nextInt(count));
+      CollectionStore.applyEdit(
+          keyspace, KEY, new CollectionEdit(openCollection(ValueType.SET), removed));
+    }
+    assertThat(findHeader().byteCount() / keyspace.records.size()).isGreaterThan(1000);
+  }
+
+  @Test
+  void replicatesEachElementOfAQueueAboutOnce() {
+    List<byte[]> element = List.of(new byte[100]);
+    for (int index = 0; index < 12_000; index++) {
+      keyspace.replicatedBytes = index == 2000 ? 0 : keyspace.replicatedBytes;
+      new Random(index).nextBytes(element.getFirst());
+      CollectionView list = openCollection(ValueType.LIST);
+      var removed = new IndexSet();
+      removed.addRange(0, index < 2000 ? 0 : 1);
+      CollectionStore.applyEdit(
+          keyspace,
+          KEY,
+          new CollectionEdit(list, removed).insertElements(list.getCount(), element));
+    }
+    assertThat(keyspace.replicatedBytes / 10_000).isBetween(100L, 150L);
+  }
+
+  @Test
+  void givesEqualCountsWithOtherEntriesAnotherHeader() {
+    var edit = new CollectionEdit(openCollection(ValueType.HASH));
+    IntStream.range(0, 100)
+        .forEach(index -> edit.addField(new byte[] {(byte) index}, new byte[1000]));
+    CollectionStore.applyEdit(keyspace, KEY, edit.addField(new byte[0], new byte[] {0}));
+    Map<Key, byte[]> forkRecords = Map.copyOf(keyspace.records);
+    Set<PagedHeader> headers = new HashSet<>();
+    for (byte value = 1; value <= 2; value++) {
+      keyspace.records.putAll(forkRecords);
+      CollectionStore.applyEdit(
+          keyspace,
+          KEY,
+          new CollectionEdit(openCollection(ValueType.HASH))
+              .addField(new byte[0], new byte[] {value}));
+      headers.add(findHeader());
+    }
+    assertThat(headers).hasSize(2);
+  }
+
+  /**
+   * Returns a range or scattered indexes, of about a {@code divisor}th of {@code count} at most.
+   */
+  private static IndexSet drawIndexes(Random random, int count, int divisor) {
+    var indexes = new IndexSet();
+    int size = Math.min(count, random.nextInt(count / divisor + 2) >> random.nextInt(4));
+    if (random.nextInt(60) == 0) {
+      indexes.addRange(count / 20, count - count / 20);
+    } else if (random.nextBoolean()) {
+      int start =
+          random.nextBoolean()
+              ? random.nextInt(2) * (count - size)
+              : random.nextInt(count - size + 1);
+      indexes.addRange(start, start + size);
+    } else if (count > 0) {
+      random.ints(size, 0, count).forEach(indexes::addIndex);
+    }
+    return indexes;
+  }
+
+  private static void addEntries(
+      CollectionEdit edit, ValueType type, int index, List<Entry> entries) {
+    if (type == ValueType.LIST) {
+      edit.insertElements(
+          index, entries.stream().map(entry -> entry.member.getBytes(UTF_8)).toList());
+      return;
+    }
+    for (Entry entry : entries) {
+      byte[] member = entry.member.getBytes(UTF_8);
+      switch (type) {
+        case SORTED_SET -> edit.addScoredMember(member, entry.score);
+        case HASH -> edit.addField(member, new byte[3]);
+        default -> edit.addMember(member);
+      }
+    }
+  }
+
+  /** Deletes the pages of a replaced header, as a partition does. */
+  private void finishOperation(PagedHeader previous) {
+    PagedHeader header = findHeader();
+    if (previous != null && (header == null || header.collectionId() != previous.collectionId())) {
+      var writes = new PageWrites();
+      writes.addChange(KEY, previous.encodeRecord(), keyspace.getRecord(KEY));
+      // A partition drops the operation's changes of these pages.
+      keyspace
+          .records
+          .keySet()
+          .removeIf(key -> key.hasSuffix() && key.getSuffix()[0] == previous.collectionId());
+      keyspace.committed.forEach(
+          (key, record) -> {
+            if (key.hasSuffix() && key.getSuffix()[0] == previous.collectionId()) {
+              keyspace.records.put(key, record);
+            }
+          });
+      keyspace.records.putAll(writes.selectWrites(Map.of()));
+      while (GarbageRow.deletePages(keyspace, GarbageRow.getKey(KEY, previous), 7) > 0) {}
+    }
+    keyspace.committed = Map.copyOf(keyspace.records);
+  }
+
+  /**
+   * Returns the stored entries, which must be those of {@code expected}, in the order of their
+   * indexes.
+   */
+  private List<Entry> checkEntries(ValueType type, List<Entry> expected, Random random) {
+    keyspace.readKeys.clear();
+    CollectionView collection = openCollection(type);
+    List<Entry> stored = listEntries(collection);
+    if (type == ValueType.SORTED_SET) {
+      expected.sort(Comparator.comparingInt(Entry::score).thenComparing(Entry::member));
+      assertThat(
+              new HashSet<>(listEntries(collection.getMemberIndex()))
+                  .equals(new HashSet<>(expected)))
+          .isTrue();
+    }
+    boolean ordered = type == ValueType.LIST || type == ValueType.SORTED_SET;
+    assertThat(
+            ordered
+                ? stored.equals(expected)
+                : new HashSet<>(stored).equals(new HashSet<>(expected)))
+        .isTrue();
+    assertThat(keyspace.records.keySet())
+        .as("unreachable pages")
+        .allMatch(key -> keyspace.readKeys.contains(key) || key.getSuffix()[0] == 0);
+    assertThat(collection.getByteCount()).isEqualTo(collection.packEntries().getByteCount());
+    for (int count = 0; count < 50 && type != ValueType.LIST && !stored.isEmpty(); count++) {
+      int index = random.nextInt(stored.size());
+      assertThat(collection.findMember(stored.get(index).member.getBytes(UTF_8))).isEqualTo(index);
+      assertThat(collection.findMember((stored.get(index).member + "x").getBytes(UTF_8)))
+          .isEqualTo(-1);
+    }
+    return stored;
+  }
+
+  private static List<Entry> listEntries(CollectionView collection) {
+    return IntStream.range(0, collection.getCount())
+        .mapToObj(
+            index ->
+                new Entry(
+                    new String(collection.getMember(index), UTF_8),
+                    collection.type == ValueType.SORTED_SET ? (int) collection.getScore(index) : 0))
+        .toList();
+  }
+
+  private CollectionView openCollection(ValueType type) {
+    return CollectionStore.openCollection(keyspace, KEY, type, keyspace.getRecord(KEY));
+  }
+
+  private PagedHeader findHeader() {
+    byte[] record = keyspace.records.get(KEY);
+    return record != null && PagedHeader.isHeader(record) ? PagedHeader.decodeHeader(record) : null;
+  }
+
+  /** Also checks the delta of each changed record. */
+  private static final class MemoryKeyspace implements Keyspace {
+    final Map<Key, byte[]> records = new HashMap<>();
+    final Set<Key> readKeys = new HashSet<>();
+    Map<Key, byte[]> committed = Map.of();
+    long replicatedBytes;
+
+    @Override
+    public byte[] getRecord(Key key) {
+      readKeys.add(key);
+      return records.get(key);
+    }
+
+    @Override
+    public void putRecord(Key key, byte[] record) {
+      byte[] previous = records.put(key, record);
+      byte[] delta = previous == null ? record : PageDeltas.encodeDelta(previous, record);
+      if (previous != null && !Arrays.equals(Deltas.applyDelta(previous, delta), record)) {
+        throw new AssertionError("wrong delta of " + key);
+      }
+      replicatedBytes += delta.length;
+    }
+
+    @Override
+    public void deleteRecord(Key key) {
+      records.remove(key);
+    }
+
+    @Override
+    public Version getChangeToken(Key key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean hasChangedSince(Key key, Version token) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getEpoch() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long scanKeys(long cursor, int minimumCount, Consumer<Key> visitor) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getKeyCount() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getTimeMillis() {
+      return 0;
+    }
+  }
+}
