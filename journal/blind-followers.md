@@ -61,7 +61,7 @@ These compare whole builds, so they include the new compaction and batch interva
   With 16 cores, the client and consensus threads took 65 to 76 µs, and the partition threads 81 to 94, against 56 to 63 with three cores. So thread counts matter more than what remains in the apply.
   Write p99 was 25 to 110 ms before. Now it was 14 to 16 ms in one run, 200 ms in one, and 1.1 to 1.2 s in one, in both sites at once. The cause was not found.
 - **Evicted:** one simultaneous pair on a saturated host, with 500,000 keys and 5,000 writes/s, 35 s after the preload. Read calls are those of the partition, prefetch and checkpoint threads.
-  The leaders' caches hold part of these keys; an uncached record takes two calls. Whether the compactions are the preload's debt or last was not determined.
+  The leaders' caches hold part of these keys; an uncached record takes two calls. The compactions were [the preload's debt](store-cost.md).
 - **Link:** one run each.
 
 ## Costs

@@ -17,7 +17,7 @@ every file that is written meanwhile, so a bulk load's peak disk use rose from 9
 | Reset | Level 1 is in use | Each group merges its runs above level 16. Moves wait. |
 
 A family below 128 MiB stays in level 0. `CompactionScheduler` orders the jobs of all databases by *pressure*: the ratio of their runs to the number at which `WriteThrottle` starts.
-It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 2)` from 0.8. Unless they say otherwise, the loads below always had two threads.
+It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 2)` from 0.8. Unless they say otherwise, the loads below always had two threads. [The store's cost](store-cost.md) has later changes to these rules and to the compression.
 
 ### Departures from the first design
 
