@@ -149,6 +149,9 @@ final class RocksOptions implements AutoCloseable {
   /** With fewer filter and index partitions, a lookup misses the CPU's caches less often. */
   private static final long METADATA_BLOCK_BYTES = 32 << 10;
 
+  /** A lookup fills the page cache with each page that its block touches: 1.6 on average. */
+  private static final long LOOKUP_BLOCK_BYTES = 3 << 10;
+
   private static final int UNLIMITED_RUN_COUNT = 1 << 20;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -326,7 +329,9 @@ final class RocksOptions implements AutoCloseable {
                 family == Family.STATE
                     || budget.getBlockCacheBytes() / replicaCount < MIN_WHOLE_FILTER_CACHE_BYTES)
             .setMetadataBlockSize(METADATA_BLOCK_BYTES)
-            .setBlockSize(family == Family.STATE ? 16 << 10 : 4 << 10);
+            .setBlockSize(family == Family.STATE ? 16 << 10 : LOOKUP_BLOCK_BYTES)
+            // A block that is half full ends before the row that would exceed its size.
+            .setBlockSizeDeviation(50);
     ColumnFamilyOptions options =
         addResource(parseFamilyOptions(family))
             .setWriteBufferSize(memtableBytes)
