@@ -29,3 +29,8 @@ So the command first pauses C, and waits until another sink is complete through 
 The first version kept a write waiting through a change of epoch, and counted any sink that was past its position. Seed 100000019 fenced a source, and promoted it again
 within the timeout from a fork without the write. Every position of the new epoch is past the old one, so the client got an acknowledgement for a lost write.
 `LossWithinReportedWindow` found it. The end of its epoch now makes a write's outcome unknown.
+
+## Writes without a client
+
+An independent model's test found that `lost-writes apply` wrote such keys past the wrapper, so the source showed a value that an unforced promotion then lost.
+Those writes now count as unconfirmed too. Expiry is the only other writer, and a sink's copy expires by itself after a promotion.

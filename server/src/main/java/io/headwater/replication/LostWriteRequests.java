@@ -20,6 +20,7 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.replication.synchronous.PendingWrites;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class LostWriteRequests {
 
   private final LeaderContext context;
+  private final PendingWrites synchronousWrites;
   private final Incidents incidents;
   private final Deque<Runnable> waitingRequests = new ArrayDeque<>();
   private final Supplier<@Nullable InboundSession> currentSession;
@@ -50,7 +52,11 @@ final class LostWriteRequests {
   /** The last apply or discard. Only one runs at a time. */
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
-  LostWriteRequests(LeaderContext context, Supplier<@Nullable InboundSession> currentSession) {
+  LostWriteRequests(
+      LeaderContext context,
+      PendingWrites synchronousWrites,
+      Supplier<@Nullable InboundSession> currentSession) {
+    this.synchronousWrites = synchronousWrites;
     this.currentSession = currentSession;
     this.context = context;
     this.incidents = context.state().incidents;
@@ -80,7 +86,8 @@ final class LostWriteRequests {
     } else if (restore.needsSession() && isSource()) {
       closeLocalScope();
       localScope = new SessionScope(context);
-      restore.attachLocalSource(LostWriteReceiver.createLocal(context), localScope);
+      restore.attachLocalSource(
+          LostWriteReceiver.createLocal(context, synchronousWrites), localScope);
     } else if (restore.needsSession() && session != null && sourceLive) {
       session.attachRestore(restore);
     }
@@ -90,7 +97,7 @@ final class LostWriteRequests {
     if (localScope != null) {
       localScope.closeScope();
       localScope = null;
-      LostWriteReceiver.createLocal(context).releaseLocalRows();
+      LostWriteReceiver.createLocal(context, synchronousWrites).releaseLocalRows();
     }
   }
 

@@ -89,14 +89,14 @@ final class PartitionReplicator implements LeaderListener {
     restore = new PartitionRestore(context);
     repairs = new GroupRepairs(context);
     repairFinisher = new RepairFinisher(leader, new DivergedKeys(context), context::commitState);
-    lostWrites = new LostWriteRequests(context, this::findInboundSession);
-    dispatcher = new PacketDispatcher(context, this::getRole);
-    status = new StatusReporter(context, this::getRole, this);
-    view = new LeaderView(context, this::getRole);
     synchronousWrites =
         gate.beginLeadership(
             context,
             () -> getRole() instanceof SourceRole source ? source.listConfirmations() : List.of());
+    lostWrites = new LostWriteRequests(context, synchronousWrites, this::findInboundSession);
+    dispatcher = new PacketDispatcher(context, this::getRole);
+    status = new StatusReporter(context, this::getRole, this);
+    view = new LeaderView(context, this::getRole);
     role = createRole();
     leader.getScheduler().scheduleRepeatedly(TICK_INTERVAL, this::runTick);
   }
@@ -498,7 +498,8 @@ final class PartitionReplicator implements LeaderListener {
       return pending;
     }
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
-      return new SourceRole(context, new RestartBarrier(context, replicaStartMillis));
+      return new SourceRole(
+          context, new RestartBarrier(context, replicaStartMillis), synchronousWrites);
     }
     return context.isSourceSite() && state.epoch != Epochs.NONE
         ? new CandidateRole(context)

@@ -25,6 +25,7 @@ import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.StreamSender;
+import io.headwater.replication.synchronous.PendingWrites;
 import io.headwater.replication.takeover.LossWindows;
 import java.time.Duration;
 import java.util.Collections;
@@ -93,12 +94,12 @@ final class SinkTracker {
   private long nextOpenNanos;
   private long lastConnectedNanos;
 
-  SinkTracker(LeaderContext context, String name) {
+  SinkTracker(LeaderContext context, PendingWrites synchronousWrites, String name) {
     this.context = context;
     this.name = name;
     SinkRecord known = context.state().source.sinks.get(name);
     this.record = known != null ? known : createRecord(context, name);
-    this.lostWriteReceiver = new LostWriteReceiver(context, name, record);
+    this.lostWriteReceiver = new LostWriteReceiver(context, synchronousWrites, name, record);
     this.link = context.site().links().apply(name);
     this.requests = new FullsyncRequests(context, record, link);
     this.lag = new SinkLag(context, record);

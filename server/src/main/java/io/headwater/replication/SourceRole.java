@@ -16,6 +16,7 @@ import io.headwater.replication.state.SourceState;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.CatchUpPolicy;
+import io.headwater.replication.synchronous.PendingWrites;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +41,15 @@ final class SourceRole implements SiteRole {
   private final Map<String, SinkTracker> sinks = new TreeMap<>();
   private final TombstonePurger purger;
   private final RestartBarrier restartBarrier;
+  private final PendingWrites synchronousWrites;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
   private long lastCheckpointNanos;
   private boolean stopped;
 
-  SourceRole(LeaderContext context, RestartBarrier restartBarrier) {
+  SourceRole(
+      LeaderContext context, RestartBarrier restartBarrier, PendingWrites synchronousWrites) {
+    this.synchronousWrites = synchronousWrites;
     this.context = context;
     this.restartBarrier = restartBarrier;
     this.purger =
@@ -207,7 +211,7 @@ final class SourceRole implements SiteRole {
 
   private void trackAddedSinks() {
     for (SiteDirective.RemoteSite site : context.getDirective().remoteSites()) {
-      sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, name));
+      sinks.computeIfAbsent(site.name(), name -> new SinkTracker(context, synchronousWrites, name));
     }
   }
 

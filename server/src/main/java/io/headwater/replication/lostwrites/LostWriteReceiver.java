@@ -20,6 +20,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.RowRange;
 import io.headwater.replication.state.SinkRecord;
 import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.synchronous.PendingWrites;
 import io.headwater.storage.Table;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,20 +38,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LostWriteReceiver {
   private final LeaderContext context;
+  private final PendingWrites synchronousWrites;
   private final String sinkName;
   private final SinkRecord sink;
 
-  public LostWriteReceiver(LeaderContext context, String sinkName, SinkRecord sink) {
+  public LostWriteReceiver(
+      LeaderContext context, PendingWrites synchronousWrites, String sinkName, SinkRecord sink) {
+    this.synchronousWrites = synchronousWrites;
     this.context = context;
     this.sinkName = sinkName;
     this.sink = sink;
   }
 
   /** Returns the receiver of this source's own lost writes, for which it has kept no tombstone. */
-  public static LostWriteReceiver createLocal(LeaderContext context) {
+  public static LostWriteReceiver createLocal(
+      LeaderContext context, PendingWrites synchronousWrites) {
     var record = new SinkRecord();
     record.tombstonesReleased = true;
-    return new LostWriteReceiver(context, context.getConfig().siteName(), record);
+    return new LostWriteReceiver(
+        context, synchronousWrites, context.getConfig().siteName(), record);
   }
 
   /** Call this on the result of {@link #createLocal} when an apply has ended. */
@@ -152,6 +158,7 @@ public final class LostWriteReceiver {
         return false;
       }
       var subRows = new SubRowWriter(context.leader());
+      Version start = context.getPendingState().getState().position();
       for (Statement write : writes) {
         Key key = Statements.getKey(write);
         byte[] record = Statements.getWholeRecord(write);
@@ -159,6 +166,7 @@ public final class LostWriteReceiver {
         context.getEntryBuilder().writeRecord(key, record, writes.size() > 1);
       }
       subRows.writeSubRows(null);
+      synchronousWrites.addInternalWrite(Statements.getKeys(writes), start);
     }
     context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
     return true;

@@ -1,6 +1,7 @@
 package io.headwater.replication.synchronous;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +133,22 @@ public final class PendingWrites {
     storedState = context.state().synchronous;
     context.addStateToEntry();
     return write;
+  }
+
+  /**
+   * Hides the synchronous ones among {@code keys} until they are confirmed. The leader's current
+   * entry has just written them after {@code start}, for no client.
+   */
+  public void addInternalWrite(List<Key> keys, Version start) {
+    long groups = SlotGroups.NONE;
+    for (Key key : keys) {
+      if (context.getConfig().synchronousKeys().containsKey(key)) {
+        groups |= SlotGroups.createMask(key.getSlotGroup());
+      }
+    }
+    if (groups != SlotGroups.NONE) {
+      var _ = addWrite(groups, start, getPosition());
+    }
   }
 
   /** Asks the sinks for the writes that are applied, and so can be streamed. */

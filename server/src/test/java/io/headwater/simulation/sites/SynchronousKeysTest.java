@@ -108,6 +108,29 @@ final class SynchronousKeysTest {
   }
 
   @Test
+  void appliedLostWriteIsUnreadableUntilASinkConfirmsIt() {
+    startSites(1, 1);
+    sites.writeKey(sites.siteA, purchase);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.isolateSite(sites.siteC);
+    int lostId = runAtSource(Kind.UPDATE, purchase).writeId;
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.deliverAllMessages();
+    sites.promoteSite(sites.siteB, 0);
+    deployment.network.healAll();
+    sites.waitUntilFollowing(sites.siteA, sites.siteB);
+    sites.waitUntilStreaming();
+
+    var _ = deployment.operator.applyLostWrites(sites.siteA, false);
+    sites.waitUntil(() -> Values.getWriteId(purchase.getRecord(sites.siteB)) == lostId);
+    sites.isolateSite(sites.siteB);
+
+    assertThat(sites.tryRead(sites.siteB, purchase)).isFalse();
+    deployment.network.healAll();
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(lostId);
+  }
+
+  @Test
   void hotKeyStaysReadableAtEveryReplica() {
     startSites(3, 1);
     List<ClientOperation> operations = new ArrayList<>();

@@ -81,9 +81,8 @@ final class SynchronousWritesSurvive {
         key.writes.stream()
             .filter(write -> write.acknowledgedNanos != Long.MAX_VALUE)
             .forEach(write -> addWrite(partition, write));
-        // A repetition of a lost write has the same record, so the first match is the client's
-        // write.
-        key.writes.stream()
+        // A repetition of a lost write has the same record, and replaces it as what clients read.
+        key.writes.reversed().stream()
             .filter(write -> readRecord != null && Arrays.equals(write.record, readRecord))
             .findFirst()
             .filter(write -> write.site.equals(operation.partitionLog.site))
