@@ -7,8 +7,6 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.headwater.config.NodeConfig.ClusterNode;
 import io.headwater.config.NodeConfig.Rebalancing;
 import io.headwater.config.NodeConfig.RemoteSite;
-import io.headwater.keyspace.SynchronousKeys;
-import io.headwater.link.LinkConfig.Routing;
 import io.headwater.record.Slots;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;

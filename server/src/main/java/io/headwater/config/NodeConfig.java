@@ -1,7 +1,5 @@
 package io.headwater.config;
 
-import io.headwater.keyspace.SynchronousKeys;
-import io.headwater.link.LinkConfig;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.security.SecurityFiles;
@@ -128,7 +126,7 @@ public record NodeConfig(
       Duration fullsyncInterval,
       CatchUp catchUp,
       double linkMaxMbps,
-      LinkConfig.Routing routing,
+      Routing routing,
       FailoverConfig failover,
       SynchronousKeys synchronousKeys,
       List<RemoteSite> sites) {

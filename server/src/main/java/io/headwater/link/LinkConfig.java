@@ -1,5 +1,6 @@
 package io.headwater.link;
 
+import io.headwater.config.Routing;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,22 +28,6 @@ public record LinkConfig(
       }
       linkAddresses = List.copyOf(linkAddresses);
     }
-  }
-
-  /**
-   * How packets are routed through other sites.
-   *
-   * @param enabled whether this site sends, relays and accepts such packets
-   * @param maxDirectSinks the sinks to which a source sends its packets; they relay those of the
-   *     others
-   */
-  public record Routing(boolean enabled, int maxDirectSinks) {
-    /**
-     * Two sinks are both direct. A limit of 1 nearly halves the source's link bytes for them, but
-     * needs the capacity between the sinks and adds a hop to the second one's lag. Use it if the
-     * source's link is the bottleneck; see journal/routing.md.
-     */
-    public static final Routing DEFAULT = new Routing(true, 2);
   }
 
   public LinkConfig {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.config.Routing;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.gateway.LinkHub;
 import io.headwater.runtime.SystemClock;
@@ -42,7 +43,7 @@ class LinkOverSocketsTest {
     var remote = new LinkConfig.RemoteSite(remoteSite, linkAddresses.get(remoteSite));
     var hub =
         new LinkHub(
-            new LinkConfig(site, 1, List.of(remote), 0, LinkConfig.Routing.DEFAULT),
+            new LinkConfig(site, 1, List.of(remote), 0, Routing.DEFAULT),
             network,
             mesh,
             new SystemClock(),

@@ -2,6 +2,7 @@ package io.headwater.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.config.Routing;
 import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.gateway.LinkHub;
 import io.headwater.record.Version;
@@ -46,7 +47,7 @@ class RelayTreeTest {
 
   private void restartSites(long seed, int siteCount, int maxDirectSinks) {
     sites = new SimulatedSites(seed, MBPS, IntStream.range(0, siteCount).map(_ -> 3).toArray());
-    sites.routing = new LinkConfig.Routing(true, maxDirectSinks);
+    sites.routing = new Routing(true, maxDirectSinks);
     sites.startAll();
     simulator = sites.simulator;
     hub = sites.getNode("a1").hub();
@@ -135,7 +136,7 @@ class RelayTreeTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "ab", "ac", "ad", "bd", "bf", "ce", "bc"})
   void noneOfSixSitesSendsOverTwoCopies(String cutPair) {
-    restartSites(1, 6, LinkConfig.Routing.DEFAULT.maxDirectSinks());
+    restartSites(1, 6, Routing.DEFAULT.maxDirectSinks());
     if (!cutPair.isEmpty()) {
       sites.network.partition(
           sites.getHosts(cutPair.substring(0, 1)), sites.getHosts(cutPair.substring(1)));
@@ -245,7 +246,7 @@ class RelayTreeTest {
   }
 
   private void restartSite(String site, boolean routing) {
-    sites.routing = new LinkConfig.Routing(routing, 1);
+    sites.routing = new Routing(routing, 1);
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       sites.getNode(site + nodeId).process().crash();
       sites.startNode(site, nodeId);

@@ -1,5 +1,6 @@
 package io.headwater.link;
 
+import io.headwater.config.Routing;
 import io.headwater.link.gateway.LinkHub;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedNetwork;
@@ -34,7 +35,7 @@ public final class SimulatedSites {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   public DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
-  LinkConfig.Routing routing = LinkConfig.Routing.DEFAULT;
+  Routing routing = Routing.DEFAULT;
   public UnaryOperator<Network> linkNetworkDecorator = UnaryOperator.identity();
 
   /** Maps a node's choice of leader to another, to simulate stale routing information. */

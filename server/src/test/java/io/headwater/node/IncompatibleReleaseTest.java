@@ -49,7 +49,7 @@ class IncompatibleReleaseTest {
   void acceptsOnlyBuildsWithACommonClusterVersion() {
     var addresses = getAddresses("a-1");
     // The bytes after the handshake's version are the lowest and the highest cluster version.
-    String linkFields = "\1b\1a" + (char) deployment.configs.partitionCount() + "\0";
+    String linkFields = "\1b\1a" + (char) deployment.configs.partitionCount();
     String peerFields = "\1a\1\0\0" + "\0".repeat(Long.BYTES);
 
     assertThat(sendHandshake(addresses.link().toString(), "HWLK\5\1\2" + linkFields)).isEmpty();

@@ -39,7 +39,7 @@ final class LinkProtocol {
 
   private static final int PROBE_CHUNK = 2;
   private static final int MAGIC = 0x48574C4B;
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 5;
 
   /** The first message of a connection. */
   record Handshake(

@@ -1,7 +1,7 @@
 package io.headwater.replication.state;
 
 import io.headwater.config.CatchUp;
-import io.headwater.keyspace.SynchronousKeys;
+import io.headwater.config.SynchronousKeys;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,7 @@
 package io.headwater.replication.synchronous;
 
+import io.headwater.config.SynchronousKeys;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.SynchronousKeys;
 import io.headwater.record.Key;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;

@@ -1,8 +1,8 @@
 package io.headwater.replication.synchronous;
 
+import io.headwater.config.SynchronousKeys;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
-import io.headwater.keyspace.SynchronousKeys;
 import io.headwater.partition.leader.ReplicaView;
 import io.headwater.partition.log.StoreHeader;
 import io.headwater.record.Key;

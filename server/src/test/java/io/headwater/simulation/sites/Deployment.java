@@ -1,6 +1,6 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.link.LinkConfig.Routing;
+import io.headwater.config.Routing;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;

@@ -1,7 +1,7 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.config.SynchronousKeys;
 import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.SynchronousKeys;
 import io.headwater.record.Epochs;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

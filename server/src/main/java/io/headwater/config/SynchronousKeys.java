@@ -1,4 +1,4 @@
-package io.headwater.keyspace;
+package io.headwater.config;
 
 import io.headwater.record.Key;
 import java.nio.charset.StandardCharsets;
