@@ -50,6 +50,21 @@ The uncached runs use the command in [exact-groups.md](exact-groups.md#results).
 
 Neither the source's new charge nor the factor of 1.25 has been measured. The factor was lowered because the source's p99 stood at 7 to 8 ms for the first 5 s of `quick`.
 
+## Yielding only while it helps
+
+On [separate machines](repair-pipeline.md), all ten sink nodes stayed at the lowest rate for a whole catch-up, some with 2.6 idle cores. There were three causes.
+
+| Cause | Change | Mean rate in `AdaptiveRateLimiterTest`, of the link's |
+|---|---|---|
+| A sink's baseline dates from the cut, when it applies no writes. Live writes alone then made requests slow. | If requests are slow at the lowest rate, a *probe* holds that rate for 1.5 s. Their latency is then the baseline, for 10 s at first and up to 80 s. | 17%, now over 85% |
+| A saturated node halves its rate in a very slow period and gains a tenth in a fast one, so spikes in 12% of the periods stop it. | The same probe, which takes the second highest of ten periods | 23% with spikes in a quarter of them, now over 70% |
+| One node per site had lost half of its CPU time to the hypervisor. Its reports throttled all other leaders, and it stayed slow. | A node whose baseline is above 12 ms reports nothing. | |
+
+A result expires because its cause, such as the JIT compiler, can end unnoticed while the catch-up keeps the latency up.
+
+Wrong guess: latency shows every harm. In the next run, a source node had a read p99 of 300 to 600 ms before the heal, bounded by its clients' pipelines. The limit stayed open,
+and the site's writes fell by half. Above 200 ms a node now counts as saturated and slow, whatever its baseline. A throughput signal was not built, because a node cannot tell fewer offered requests from fewer served ones.
+
 ## What a missed write costs on the link
 
 Bytes that the arithmetic coder spent per missed write and sink, in `CatchUpScenario nodes=1 partitions=8 writes_per_second=1500 players=12500 queue=256KiB`. Live writes are included.
@@ -62,7 +77,7 @@ The protocol adds 7% to the payloads. One checksum per packet would save 2%, but
 A new record takes 276 bytes, which only a better model could lower.
 
 After an overflow, `uniform` cannot reach 0.3 on the target's link at any CPU speed: a delta against signatures takes [68 bytes](catch-up-bytes.md), which gives 0.41.
-Not tried: the source's store still has the base under each patch, so a sink with the same base could send its patch instead of signatures.
+A sink now sends [its patch](repair-bases.md#sending-the-sinks-patch) instead.
 
 ## The first fullsync
 

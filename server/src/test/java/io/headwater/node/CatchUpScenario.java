@@ -129,6 +129,8 @@ final class CatchUpScenario {
     deployment.waitUntilStreaming("a-1");
     writeAll(listInitialRecords());
     for (int count = 0; count < getNumber("earlier_writes"); count += BULK_WRITE_COUNT) {
+      // Without this pause the queue overflows, and the sinks get whole records.
+      simulator.runFor(Duration.ofMillis(count == 0 ? 30_000 : 100));
       writeAll(Stream.generate(traffic.getWorkload()::nextWrite).limit(BULK_WRITE_COUNT).toList());
     }
     deployment.waitUntilStreaming("a-1");
