@@ -32,13 +32,13 @@ final class PinnedBases {
     return cached != null
         && cached.base() != null
         && !cached.held().version().isAfter(completePosition)
-        && (cached.repair() == null || cached.repair().version().isAfter(completePosition))
+        && cached.sourceVersion().isAfter(completePosition)
         && tryPinEntry(cached);
   }
 
   /** Caches the record or patch that the sink has sent, and pins it if the budget allows that. */
-  void addBase(Key key, SinkKeyVersion held, Statement base) {
-    var entry = new RepairCache.Entry(key, held.withoutSignatures(), base, null);
+  void addBase(Key key, SinkKeyVersion held, Version sourceVersion, Statement base) {
+    var entry = new RepairCache.Entry(key, held.withoutSignatures(), sourceVersion, base, null);
     cache.putBaseIfAbsent(entry);
     tryPinEntry(entry);
   }

@@ -158,7 +158,9 @@ record RepairReader(
                 null,
                 selectChecksum(metadata, base != null && !InflatedDeltas.hasMarker(delta)),
                 delta);
-        cache.putEntry(new RepairCache.Entry(key, held.withoutSignatures(), sentBase, repair));
+        cache.putEntry(
+            new RepairCache.Entry(
+                key, held.withoutSignatures(), metadata.version(), sentBase, repair));
         return repair;
       }
     }

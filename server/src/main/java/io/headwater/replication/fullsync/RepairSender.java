@@ -280,7 +280,10 @@ final class RepairSender {
       throw new MalformedDataException("VersionReply has a record for index=" + index);
     }
     request.bases.addBase(
-        chunk.candidates.get((int) index).key, reply.keyVersions().get((int) index), record);
+        chunk.candidates.get((int) index).key,
+        reply.keyVersions().get((int) index),
+        chunk.candidates.get((int) index).version,
+        record);
   }
 
   void advanceRepairs() {

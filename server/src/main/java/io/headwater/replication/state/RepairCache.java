@@ -3,6 +3,7 @@ package io.headwater.replication.state;
 import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.LruCache;
+import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,18 @@ public final class RepairCache {
    * What is known about the record of {@code key} that a sink holds.
    *
    * @param held identifies that record, and has no signatures
+   * @param sourceVersion the source's version at that time. A sink that is complete through it
+   *     holds a later record.
    * @param base that record or its patch, if a sink has sent one: see {@link
    *     SinkMessage.VersionReply}
    * @param repair the delta from that record, if one has been sent
    */
   public record Entry(
-      Key key, SinkKeyVersion held, @Nullable Statement base, @Nullable Statement repair) {
+      Key key,
+      SinkKeyVersion held,
+      Version sourceVersion,
+      @Nullable Statement base,
+      @Nullable Statement repair) {
     public boolean describesRecord(SinkKeyVersion other) {
       return held.version().equals(other.version()) && held.checksum() == other.checksum();
     }

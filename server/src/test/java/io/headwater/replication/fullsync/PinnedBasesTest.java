@@ -19,6 +19,7 @@ class PinnedBasesTest {
   private static final int CAPACITY_BYTES = 2 * RECORD_BYTES;
 
   private static final Version VERSION = new Version(1, 1);
+  private static final Version SOURCE_VERSION = new Version(1, 2);
   private static final SinkKeyVersion HELD = new SinkKeyVersion(VERSION, 1, new byte[0]);
   private static final Statement BASE =
       Statements.createWhole(null, VERSION, null, OptionalInt.empty(), new byte[RECORD_BYTES]);
@@ -32,8 +33,8 @@ class PinnedBasesTest {
 
   @Test
   void restoresABaseThatWasEvictedBeforeItsChunkIsRead() {
-    firstChunk.addBase(KEY, HELD, BASE);
-    secondChunk.addBase(OTHER_KEY, HELD, BASE);
+    firstChunk.addBase(KEY, HELD, SOURCE_VERSION, BASE);
+    secondChunk.addBase(OTHER_KEY, HELD, SOURCE_VERSION, BASE);
     assertThat(cache.findEntry(KEY)).isNull();
 
     firstChunk.releaseBases();
@@ -43,12 +44,20 @@ class PinnedBasesTest {
 
   @Test
   void reliesOnACachedBaseOnlyWithinTheBudget() {
-    firstChunk.addBase(KEY, HELD, BASE);
+    firstChunk.addBase(KEY, HELD, SOURCE_VERSION, BASE);
     assertThat(secondChunk.tryPinCachedBase(KEY, VERSION)).isFalse();
 
     firstChunk.releaseBases();
 
     assertThat(secondChunk.tryPinCachedBase(KEY, Version.ZERO)).isFalse();
     assertThat(secondChunk.tryPinCachedBase(KEY, VERSION)).isTrue();
+  }
+
+  @Test
+  void ignoresABaseFromAnEarlierFullsyncThatSentNoDelta() {
+    firstChunk.addBase(KEY, HELD, SOURCE_VERSION, BASE);
+    firstChunk.releaseBases();
+
+    assertThat(secondChunk.tryPinCachedBase(KEY, SOURCE_VERSION)).isFalse();
   }
 }
