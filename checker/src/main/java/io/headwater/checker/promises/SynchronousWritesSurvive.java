@@ -33,6 +33,9 @@ final class SynchronousWritesSurvive implements Checker {
     List<Operation> reads = key.listSuccessfulReads();
     Observation shown =
         reads.stream()
+            // After its rejoin, the former source returns the new one's counts, which a lost
+            // increment could equal.
+            .filter(read -> key.findReadPosition(read, Timeline.createPosition(segment + 1, 0)) < 0)
             .map(read -> new Observation(read, key.findReadPosition(read, 0)))
             .filter(
                 observation ->

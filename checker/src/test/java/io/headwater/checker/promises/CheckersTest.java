@@ -486,4 +486,16 @@ final class CheckersTest {
         .addRead("a", 45, "y")
         .assertRejected(checker, "older than the former source's");
   }
+
+  @Test
+  void attributesARejoinedSourcesCountToTheNewSource() {
+    new HistoryBuilder(KeyKind.SYNCHRONOUS_PREFIX + "run", "counter")
+        .addWrite(1, Operation.Action.INCREMENT, "", "1")
+        .addPromotion(30, 0)
+        .addRead("b", 40, "1")
+        .addOperation("a", 42, 43, Operation.Action.INCREMENT, "", "", null)
+        .addOperation("b", 50, 51, Operation.Action.INCREMENT, "", "", "2")
+        .addRead("a", 60, "2")
+        .assertAccepted(new SynchronousWritesSurvive());
+  }
 }

@@ -22,6 +22,8 @@ class MessageFuzzTest {
               return new ByteReader(encoded).readEnum(Message.Type.values());
             },
             new byte[64],
+            new SinkMessage.CopyRequest(1, HistoryPosition.ZERO, new Coverage(), 0, 1)
+                .encodeMessage(),
             new SourceMessage.VersionRequest(1, new BitSet(), new TreeMap<>(Map.of(2, (byte) 7)), 9)
                 .encodeMessage(),
             new SourceMessage.Sketch(1, new SketchRange(LeafRange.ALL), new byte[40], 3, 4096)

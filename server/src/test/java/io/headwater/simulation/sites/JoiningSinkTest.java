@@ -19,7 +19,7 @@ final class JoiningSinkTest {
     RESET
   }
 
-  private final ScriptedSites sites = ScriptedSites.startSites(1);
+  private final ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(1);
   private final KeyHistory key = sites.getKey(0);
   private final int firstWrite = sites.replicateWrite(sites.siteA, key, sites.siteB, sites.siteC);
 

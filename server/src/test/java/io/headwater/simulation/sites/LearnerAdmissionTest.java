@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** When a site that was emptied or added serves reads and votes. */
 final class LearnerAdmissionTest {
   private final ScriptedSites sites =
-      ScriptedSites.startSites(RunParameters.createDefault(1, 2, 12));
+      ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(1, 2, 12));
   private final KeyHistory key = sites.getKey(0);
   private final int firstWrite = sites.writeKey(sites.siteA, key);
 

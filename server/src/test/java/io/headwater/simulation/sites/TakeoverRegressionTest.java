@@ -314,7 +314,9 @@ final class TakeoverRegressionTest {
   @Test
   void recoversTheLinksRateAfterAStall() {
     for (int seed = 0; seed < 8; seed++) {
-      var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12)).startNodes();
+      var sites = new ScriptedSites(seed, RunParameters.createDefault(1, 1, 12));
+      sites.deployment.routing = Deployment.NO_ROUTING;
+      sites.startNodes();
       sites.deployment.clients.startLoad(100);
       sites.runForSeconds(1);
       sites.deployment.forEachHostPair(sites.siteA, sites.siteB, sites.deployment.network::block);
