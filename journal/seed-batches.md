@@ -134,6 +134,14 @@ The price is paid by a removed site or a backup that is over 64 outages old: it 
 
 ## Later batches
 
+The target of 30,000 seeds on one commit **was not reached**: a seed took about 3 CPU-seconds on the shared host. In chunks from 230000000, 330000000, 430000000,
+530000000 and 630000000, 5,700 seeds ran on six commits from `3f5fce6d` to `8585b1ea`, and seven failed. 530000268 is above.
+
 | Seed | Verdict | Cause and change |
 |---|---|---|
 | 530002472 | Stall | A raise asked only the sites that were members when it began, and a forced addition had raised the majority since. It now asks the current members. |
+| 530010487 | Stall | A forced learner heard of its removal just before its fork, and became a source outside its own members, who refused every raise. It now stays a member. Only the seed shows that: a removal closes the connections, so the race is a few milliseconds wide, and no script hit it. |
+| 530010343 | Missing advice | The former relay hid that a sink refused its source, so the operator never ran `sink add`. With routing, a script gets that cause in `status`. |
+| 530010361 | Simulated operator | It spent 10 s on each refused `promote`, and its 90 s ended before the two resets that `status` asked for. Unchanged. |
+| 630014093 | False alarm | Both sinks lost all disks after a failover, and granted the former source a lease. Its successor no longer existed, so no two sites wrote at once. `ExclusiveWriters` now ignores an emptied successor. |
+| 630014119 | Not diagnosed | `SynchronousWritesSurvive`: after an automatic failover and `lost-writes apply`, a read returns a write that the fork lacks. It may be the repeated write, taken for its original. |

@@ -163,6 +163,16 @@ public record SiteMembership(
     return site == null ? this : putSite(change.apply(site));
   }
 
+  /**
+   * Makes {@code name} a member of its own deployment. Its revision of change stays, so the sites
+   * that have removed it still ignore it.
+   */
+  public SiteMembership retainCandidate(String name) {
+    return isMember(name)
+        ? this
+        : updateSite(name, site -> site.withState(State.MEMBER, site.changeRevision()));
+  }
+
   /** Makes the removed site {@code name} a joining one, until any higher revision arrives. */
   public SiteMembership suspendRemoval(String name) {
     return new SiteMembership(

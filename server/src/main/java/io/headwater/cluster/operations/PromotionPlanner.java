@@ -175,18 +175,8 @@ final class PromotionPlanner {
         PromiseRules.mergeMembership(document, membership)
             .withEpochs(epochs.withRootEpoch(rootEpoch).withCandidacy(candidacy))
             .withWaitCause(null);
-    String site = candidacy.record().sourceSite();
-    if (!result.membership().isMember(site)) {
-      // Its revision of change stays, so the members still ignore it.
-      result =
-          result.withMembership(
-              result
-                  .membership()
-                  .updateSite(
-                      site,
-                      member ->
-                          member.withState(SiteMember.State.MEMBER, member.changeRevision())));
-    }
+    result =
+        result.withMembership(result.membership().retainCandidate(candidacy.record().sourceSite()));
     return Epochs.hasMajorityLevel(candidacy.getEpoch()) && !candidacy.expectedSites().isEmpty()
         ? result
         : result.promiseEpoch(candidacy.record());

@@ -344,7 +344,9 @@ final class CandidacyDriver {
     return result
         .withMembership(
             inheritFailover(
-                quorum.recordVoters(result.membership(), candidacy.record().forced()),
+                quorum
+                    .recordVoters(result.membership(), candidacy.record().forced())
+                    .retainCandidate(candidacy.record().sourceSite()),
                 quorum,
                 candidacy.getEpoch()))
         .withEpochs(

@@ -9,8 +9,9 @@ import java.util.TreeMap;
 
 /**
  * Under automatic failover, no site acknowledges a write that was submitted after another site had
- * acknowledged one of a later epoch, in any partition, unless that site has lost its disks and so no longer writes. That holds from when a source stores the
- * automatic mode until one stores the manual mode, and not after a forced command.
+ * acknowledged one of a later epoch, in any partition, unless that site has lost its disks and so
+ * no longer writes. That holds from when a source stores the automatic mode until one stores the
+ * manual mode, and not after a forced command.
  */
 final class ExclusiveWriters {
   private record FirstWrite(Site site, long completedNanos) {}
@@ -53,7 +54,9 @@ final class ExclusiveWriters {
         .tailMap(write.executedEpoch + 1)
         .forEach(
             (epoch, first) -> {
-              if (!first.site.equals(site) && first.completedNanos < write.submittedNanos && first.site.dataLossNanos < first.completedNanos) {
+              if (!first.site.equals(site)
+                  && first.completedNanos < write.submittedNanos
+                  && first.site.dataLossNanos < first.completedNanos) {
                 history.log.reportViolation(
                     ExclusiveWriters.class,
                     "%s has acknowledged a write of %.3f s in epoch=%s, but %s has had writes in epoch=%s since %.3f s"

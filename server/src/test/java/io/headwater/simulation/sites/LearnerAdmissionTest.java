@@ -501,6 +501,21 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void sourceReportsThatASinkRefusesItAlthoughAnotherCouldRelay() {
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ false);
+    sites.wipeSite(sites.siteB);
+    sites.deployment.cutLink(sites.siteB, sites.siteC);
+    sites.deployment.healLink(sites.siteA, sites.siteB);
+    sites.runForSeconds(10);
+    sites.deployment.network.healAll();
+    sites.runForSeconds(20);
+
+    assertThat(sites.getSinkProgress(sites.siteA, sites.siteC).cause()).contains("does not list");
+  }
+
+  @Test
   void raiseAsksAMemberThatWasAddedAfterItBegan() {
     sites.isolateAllSites();
     sites.forcePromotion(sites.siteB, 0);
