@@ -144,4 +144,4 @@ The target of 30,000 seeds on one commit **was not reached**: a seed took about 
 | 530010343 | Missing advice | The former relay hid that a sink refused its source, so the operator never ran `sink add`. With routing, a script gets that cause in `status`. |
 | 530010361 | Simulated operator | It spent 10 s on each refused `promote`, and its 90 s ended before the two resets that `status` asked for. Unchanged. |
 | 630014093 | False alarm | Both sinks lost all disks after a failover, and granted the former source a lease. Its successor no longer existed, so no two sites wrote at once. `ExclusiveWriters` now ignores an emptied successor. |
-| 630014119 | Not diagnosed | `SynchronousWritesSurvive`: after an automatic failover and `lost-writes apply`, a read returns a write that the fork lacks. It may be the repeated write, taken for its original. |
+| 630014119 | False alarm, by its trace | `SynchronousWritesSurvive` took a read of a write that `lost-writes apply` had repeated for a read of its original. `b918e09c` matches the last such write. The seed was not replayed with that change. |
