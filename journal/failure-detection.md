@@ -42,3 +42,6 @@ The succession no longer waits for ticks:
 
 The kill did not gain, probably because the kernel closes the sockets [only after it has freed the memory](node-failure.md). A stall of 3.0 s, which 0.3.0 once
 had on six busy CPUs, did not recur with either build.
+
+The script now also probes the 55 s after each return, in which the node catches up and regains its leaders. In one run on 12 cores, the longest stalls were 0.22 and 0.23 s after kills, and 0.56 s after both pauses.
+At the returns they were 0.25 and 0.12 s, and 0.20 and 0.34 s. The outages lasted 4 s, so this does not reproduce [the stall after a long one](bug-020-returning-node.md).

@@ -37,3 +37,19 @@ A fixed sampling rate is too coarse for an idle site or too costly for a busy on
 A million requests then take about 22,000 samples.
 
 The hash tree counts keys by slot group, which is a slot with 256 or more partitions. Exact counts for fewer partitions would need a stored counter per slot, in every batch; a bounded scan divides the group's count instead.
+
+## Results
+
+Five processes with 32 partitions took 5,900 requests/s, in proportion to 1 / (partition + 2). The busiest node had 2.78 times the mean in the first 10 s, 2.26 in the next, and 1.13 to 1.14 in the following six.
+
+Six processes in two replica sets held 2.8 GB in the partitions of one set. Within 10 minutes each set had two of the four large partitions.
+
+**The statistics have a measurable cost** on the cheapest request: pipelined `GET`s of 100,000 cached keys on one node, from `valkey-benchmark -c 16 -P 32`, on a busy machine.
+
+| Build, alternating | CPU ns per `GET` | Median |
+|---|---|--:|
+| Without the slot counters and the sampler | 4,313, 3,853, 4,410, 4,856, 4,346, 4,393 | 4,370 |
+| With them | 5,023, 4,943, 4,780, 4,716, 4,210, 4,750 | 4,765 |
+
+A profile attributes 2% to the sampler and the partition counters. An earlier one had 4% in the computation of a request's size at its end, which moved to the parser without a gain that this noise could show.
+The rest is not located; the 384 KiB of slot counters, which random keys touch out of cache, are the likely cause. Sampling them too would make small counts wrong.

@@ -111,7 +111,26 @@ Each figure is the rate between 10% and 90% of the node's 1.2 GB, in seven alter
 
 The wider window stayed within the noise, and was reverted. It may matter where acknowledgements take tens of milliseconds.
 
-**The goal of 300 MB/s under load is not shown.** One run of the unchanged script, with 2,000 writes/s and 4,000 reads/s on the saturated machine, reached 35 MB/s with one import thread.
-That is in the range of the slow start and of each sender's floor of 20 MiB/s, so the latency feedback is the likely limit. Next, run the script on an idle machine.
+## Replacing a node under load
+
+The pipeline was not the limit; the pacing was. Without load, `scripts/measure-replacement` refilled 2.8 GB in 34 s, at 81 MB/s.
+
+- Each sender had its own slow start, from 4 MiB/s and doubling every 3 s, and started it only when its turn came. It now starts at 16 MiB/s and doubles every second.
+- The receiver took the first four offers, often from one leader, and one TCP stream between machines carries 261 MB/s. It now prefers the waiting sender with the fewest transfers. `node replace` runs four moves instead of two, from different leaders.
+- Each waiting leader flushed for a snapshot, timed out after 5 s and flushed again. It now reserves the transfer first; `SnapshotAdmissionTest` counts one snapshot per replica.
+- A copied byte counted like a scanned one in the background limit, so four senders on busy machines fell to 80 MiB/s together. It now counts a quarter. That did not show in the runs below, whose CPUs were not saturated, and has not been measured where they are.
+
+Five nodes on 12 reserved cores, with 4,000 writes/s and 20,000 reads/s; their disk was shared with other work. The time includes the node's start, and the first window its kill.
+
+| Build | 2.9 to 3.1 GB in | MB/s from 5 to 10 s | Read p99 before, and in the next two 10 s, ms | Write p99 |
+|---|---|---|---|---|
+| Faster start and reservations | 13 s | 318 | 3.6; 9.9, 5.4 | 14; 49, 25 |
+| With the lower charge | 12 s | 372 | 7.3; 8.9, 6.8 | 22; 50, 27 |
+| Faster start and reservations | 13 s | 230 | 6.4; 12, 8.6 | 13; 63, 24 |
+| With the lower charge | 13 s | 312 | 10; 18, 8.9 | 29; 68, 32 |
+| The same | 11 s | 306, 407 and 471 in the last three 2 s | 3.2; 4.9, 4.5 | 5.6; 40, 19 |
+
+Whole runs reach 220 to 278 MB/s, and end while the rate still rises. So 300 MB/s is shown only after the first seconds, 600 is not shown, and write p99 exceeds 25 ms. A run with tens of gigabytes on an idle disk would settle the rate.
+The former build was not timed under this load.
 
 [Backups and restores](backup-files.md) use the same chunks.

@@ -54,8 +54,22 @@ Now only a severe delay acts at once and without a limit. Others are ignored abo
 
 The price is that a moderate fault keeps half of its leaders for longer, or for good if two peers are slow too.
 
+## Results
+
+`scripts/measure-slow-node DIR FAULT --write-rate 3000 --read-rate 15000`, five nodes on eight reserved cores of a busy machine, one run each. The data fitted in the page cache, so moves were cheap.
+Cells are the site's read and write p99 in ms.
+
+| Fault | Before | 0 to 10 s | 10 to 20 s | 20 to 30 s |
+|---|---|---|---|---|
+| The process runs 50 of every 250 ms | 3.9, 6.2 | 202, 209 | 4.0, 8.3 | 3.5, 4.8 |
+| Each table read takes 50 ms more | 7.8, 13 | 146, 253 | 7.0, 11 | 6.9, 11 |
+| Its network stalls for 120 of every 150 ms | 6.0, 11 | 119, 123 | 37, 47 | 6.6, 13 |
+
+On four cores, the site completed about 11,000 of 14,000 offered writes/s and half of 70,000 reads/s for two minutes. No node was degraded.
+
 ## Not done
 
 - A slow node still receives the other site's frames as a gateway, and still lags as a follower.
 - Packet loss is seen only if it raises the mean round trip of the control connection above 5 ms.
 - A client event loop is not probed.
+- The present rules have not run on machines with steal time and more data than memory.

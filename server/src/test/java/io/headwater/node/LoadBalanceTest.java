@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadBalanceTest {
-  private static final int NODE_COUNT = 5;
+  private static final int MEMBER_COUNT = 5;
   private static final int PARTITION_COUNT = 30;
   private static final int BATCHES_PER_SECOND = 4;
 
@@ -67,7 +67,7 @@ class LoadBalanceTest {
 
   @Test
   void skewedLoadIsBalancedOnceAndLeadersReturnAfterIt() {
-    startSite(NODE_COUNT, PARTITION_COUNT);
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
     List<Integer> defaultLeaders = listLeaders();
     IntUnaryOperator rates = partition -> 4000 / (partition + 2);
     assertThat(computeImbalance(rates)).isGreaterThan(2.5);
@@ -84,7 +84,7 @@ class LoadBalanceTest {
 
   @Test
   void lightLoadOrShortBurstMovesNoLeader() {
-    startSite(NODE_COUNT, PARTITION_COUNT);
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
     List<Topology.Partition> partitions = deployment.getCore("a-1").getTopology().partitions();
 
     runLoad(partition -> 400 / (partition + 2), 20);
@@ -101,13 +101,13 @@ class LoadBalanceTest {
    */
   @Test
   void wanderingStealTimeAndColdCachesCauseFewMoves() {
-    startSite(NODE_COUNT, PARTITION_COUNT);
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
     List<CoreDeployment.Host> hosts = List.copyOf(deployment.hosts.values());
     hosts.forEach(host -> host.engine.setFileBytes(10L << 30));
     var random = new Random(1);
     List<Integer> leaders = listLeaders();
     int[] coldEndSeconds = new int[PARTITION_COUNT];
-    int[] stealEndSeconds = new int[NODE_COUNT];
+    int[] stealEndSeconds = new int[MEMBER_COUNT];
     int moveCount = 0;
     int maxLeaderCount = 0;
     Set<Resource> causes = new TreeSet<>();
@@ -116,11 +116,11 @@ class LoadBalanceTest {
       if (second % 20 == 0) {
         stealEndSeconds[random.nextInt(3)] = second + (second % 100 == 0 ? 90 : 12);
       }
-      double[] diskLoads = new double[NODE_COUNT];
+      double[] diskLoads = new double[MEMBER_COUNT];
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         diskLoads[leaders.get(partition)] += (second < coldEndSeconds[partition] ? 3 : 1) / 6.0;
       }
-      for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
         CoreDeployment.Host host = hosts.get(nodeId);
         host.stealShare = second < stealEndSeconds[nodeId] ? 0.45 : 0.05;
         if (diskLoads[nodeId] > 1.4) {
@@ -153,7 +153,7 @@ class LoadBalanceTest {
 
   @Test
   void survivorsLeadEqualShares() {
-    startSite(NODE_COUNT, PARTITION_COUNT);
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
 
     List.of("a-2", "a-3").forEach(deployment::crashNode);
     deployment.simulator.runFor(Duration.ofSeconds(20));
@@ -165,7 +165,7 @@ class LoadBalanceTest {
 
   @Test
   void hotKeysOfAllNodesAreCombinedAndExpire() {
-    startSite(NODE_COUNT, PARTITION_COUNT);
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
 
     runLoad(partition -> partition == 3 ? 400 : partition == 29 ? 200 : 4, 12);
 
@@ -256,7 +256,7 @@ class LoadBalanceTest {
   }
 
   private double computeImbalance(IntUnaryOperator rates) {
-    double[] nodeRates = new double[NODE_COUNT];
+    double[] nodeRates = new double[MEMBER_COUNT];
     List<Integer> leaders = listLeaders();
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       nodeRates[leaders.get(partition)] += rates.applyAsInt(partition);

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites of eight disjoint sets of five nodes, with 256 partitions. */
 class SizeBalancerTest {
-  private static final int NODE_COUNT = 40;
+  private static final int MEMBER_COUNT = 40;
   private static final double PARTITION_BYTES = 20e9;
 
   private final SizeBalancer balancer = new SizeBalancer(new SystemClock());
@@ -61,7 +61,7 @@ class SizeBalancerTest {
   }
 
   private static double computeImbalance(SiteLayout layout, double[] sizes) {
-    double[] nodeBytes = new double[NODE_COUNT];
+    double[] nodeBytes = new double[MEMBER_COUNT];
     for (int partition = 0; partition < sizes.length; partition++) {
       for (int nodeId : layout.plan().get(partition)) {
         nodeBytes[nodeId] += sizes[partition];
@@ -75,7 +75,7 @@ class SizeBalancerTest {
     var address = new Address("node", 1);
     var addresses = new Addresses(address, address, address, address);
     return createLayout(
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, MEMBER_COUNT)
             .mapToObj(
                 id ->
                     new Member(

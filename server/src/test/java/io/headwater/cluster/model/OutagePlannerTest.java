@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites of 40 nodes with 256 partitions of five replicas. */
 class OutagePlannerTest {
-  private static final int NODE_COUNT = 40;
+  private static final int MEMBER_COUNT = 40;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
@@ -26,7 +26,7 @@ class OutagePlannerTest {
     var random = new Random(zoneCount);
 
     for (int round = 0; round < 20; round++) {
-      int[] nodeIds = random.ints(0, NODE_COUNT).distinct().limit(1 + round % 3).toArray();
+      int[] nodeIds = random.ints(0, MEMBER_COUNT).distinct().limit(1 + round % 3).toArray();
       for (int nodeId : nodeIds) {
         layout = runMoves(setState(layout, nodeId, State.DEAD), random.nextInt(512));
       }
@@ -53,7 +53,7 @@ class OutagePlannerTest {
     layout =
         layout.withMembers(
             SiteLayout.appendElement(
-                layout.members(), createMember(NODE_COUNT, "z0", State.JOINING, 7)));
+                layout.members(), createMember(MEMBER_COUNT, "z0", State.JOINING, 7)));
     layout =
         layout.changeMembers(
             member ->
@@ -62,7 +62,7 @@ class OutagePlannerTest {
                     : member.withState(State.ACTIVE));
     layout = runMoves(layout, Integer.MAX_VALUE);
 
-    assertThat(layout.getHostedPartitions(NODE_COUNT)).isEqualTo(initial.getHostedPartitions(7));
+    assertThat(layout.getHostedPartitions(MEMBER_COUNT)).isEqualTo(initial.getHostedPartitions(7));
     assertThat(computeStopProbability(layout)).isEqualTo(computeStopProbability(initial));
   }
 
@@ -103,7 +103,7 @@ class OutagePlannerTest {
         }
       }
     }
-    return triples.size() / (NODE_COUNT * (NODE_COUNT - 1) * (NODE_COUNT - 2) / 6.0);
+    return triples.size() / (MEMBER_COUNT * (MEMBER_COUNT - 1) * (MEMBER_COUNT - 2) / 6.0);
   }
 
   /** Gives the first {@code partitionCount} partitions their planned replicas. */
@@ -139,7 +139,7 @@ class OutagePlannerTest {
 
   private static SiteLayout createLayout(int zoneCount) {
     List<Member> members =
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, MEMBER_COUNT)
             .mapToObj(
                 nodeId ->
                     createMember(nodeId, "z" + nodeId % zoneCount, State.ACTIVE, Member.NO_NODE))
