@@ -13,6 +13,18 @@ partitions and replicas within a minute: 160 files of 15 MB, which is the 14 KB 
 From 8 MiB on, such a merge now runs when it is due. The size at which level 0 moves also varies by replica, since the machines showed 3 GB of debt appearing on four nodes at once.
 In a simultaneous pair, with all changes below, flushes and compactions took **21 and 39 µs instead of 128 and 237** in the first two minutes after a preload.
 
+Two simultaneous pairs of whole builds, on 12 CPUs: five such nodes, 500,000 keys and 5,000 `uniform` writes/s. Cells are per write, for all replicas, from 35 to 93 s after the start of the load.
+
+| | 0.3.0 | Now | Ratio |
+|---|---|---|---|
+| CPU µs | 1,220; 1,213 | 670; 651 | **0.55; 0.54** |
+| The same in the first 30 s, when the compiler takes a third | 1,390; 1,252 | 1,023; 953 | 0.74; 0.76 |
+| Flushes and compactions, first pair | 65 | 45 | 0.69 |
+| Read calls | 9.0; 9.0 | 1.2; 1.1 | 0.13 |
+| Bytes written, the log included | 3,104; 3,056 | 5,706; 5,217 | 1.8; 1.7 |
+
+The goal of 0.4 is missed. Of the 670 µs, the store's threads take 190, of which 114 are the leader's misses; the event loop takes 147, the partitions 126 and the compiler 116.
+
 ## What a write costs
 
 `ScaleModelBenchmark` now takes the node's size. This is one partition of `copy-set`: 250,000 keys, and the flushes of a node with 3 GiB. A throw-away variant replayed the leader's recorded writes, as a follower stores them.
@@ -40,6 +52,11 @@ The product's flushes grew 1.7 times, so it lies between the last two rows. The 
 **Roofline.** A write leaves about 520 bytes of metadata, 65 of compressed records and 40 of `STATE`. Written once at 2.5 ns per byte, which is what a merge of frames takes here, and with 1 µs of zstd, that is 2.6 µs.
 The store is at three to five times that. The checkpoint, with its two copies and the memtable, is now the largest part, at about 4 µs.
 
+### A full-size partition
+
+One node with 2 GiB and four CPUs of its own, which also ran the generator, loaded 7.8 million keys into one partition, with blocks of 3 KiB. That took 408 s, **without a write stall**, at a pressure of at most 0.5 and in at most 497 files.
+The store peaked at 9.11 GB and ended at 9.06, with no debt. An [earlier load](tiered-compaction.md#at-the-targets-size), on a busier host, took 792 s, stalled writers for 84 s and ended at 8.4 GB. So frames cost 8% more disk.
+
 ### At the full depth, extrapolated
 
 The 1/512 model of a node with 250 million keys, after 1.5 million writes of `sessions`. Its flushes are too frequent, which overstates `STATE`. It also omits the former limit of 256 MiB on memtables, which flatters the first row.
@@ -60,6 +77,16 @@ With the files in the page cache, a uniform read fell from 71 to 48 to 54 µs. O
 Two thirds of the device read are the exit to the hypervisor and the sleep, so direct I/O could save about 4%. The table cache appears only with a limit of open files below 8,000 per replica. So fewer misses matter more than cheaper ones.
 Filters are now whole from 8 MiB of block cache per replica, and memtables have one. Neither was measured by itself.
 
+**Blocks of 4 KiB were a mistake.** The former 8 KiB had shrunk to 3.3 on disk, and frames do not shrink. A sink's disk reads rose on the machines, and one node with Zipf reads confirmed a part of that:
+
+| Blocks | Read calls per request | Device bytes | CPU µs of the read threads |
+|---|--:|--:|--:|
+| 8 KiB, compressed, as before | 0.36 | 985 | 46 |
+| 4 KiB | 0.39 | 1,403 | 44 |
+| **3 KiB, ending before the row that exceeds it** | 0.40 | 1,166 | 39, in a later run |
+
+So a request still reads 18% more bytes than before. The other figures of this entry have blocks of 4 KiB, unless they say otherwise.
+
 | Tried | Result |
 |---|---|
 | Merging level 0 once lookups have spent as much on its runs as the merge costs, so that only leaders keep few runs | A read saved 0 to 3 µs of 50 to 57, and a write cost 1 to 4 more. Not kept. |
@@ -73,6 +100,23 @@ A profile showed zstd-jni calling the copy of zstd that RocksDB exports, in some
 The throttled node had up to 68 files in level 0. They doubled the CPU time of its reads, and its four compaction threads got 0.5 cores among dozens of runnable ones. An unprivileged process cannot raise a thread's priority,
 but the scheduler divides time by threads. So threads are now added from 14 files instead of 19, and reach one per core at 21; writes are throttled from 36. The larger gain is that compactions need a sixth of the CPU time:
 0.1 instead of 0.6 cores on those machines. The state itself was not provoked again.
+
+## An hour beyond memory
+
+Three nodes of 768 MiB including the page cache, 8 partitions and 2.4 million keys: 6.2 GB of values, or 7.7 times the memory. The load was 5,000 writes/s of `sessions` and 2,000 reads/s, with the thread counts
+from before the section above. Cells are the highest sample of any node.
+
+| Minutes | Store, GB | Debt, MB | Pressure | Write stalls, s | Resident MiB | Mean load average, on 32 CPUs |
+|---|--:|--:|--:|--:|--:|--:|
+| 0 to 10 | 3.24 | 63 | 0.33 | 0 | 492 | 157 |
+| 10 to 20 | 3.53 | 137 | 0.33 | 0 | 495 | 107 |
+| 20 to 30 | 3.81 | 120 | 0.33 | 0 | 511 | 203 |
+| 30 to 40 | 4.14 | 360 | 0.39 | 0 | 511 | 152 |
+| 40 to 50 | 4.23 | 273 | 0.33 | 0 | 512 | 102 |
+| 50 to 60 | 4.36 | 330 | 0.36 | 0 | 513 | 134 |
+
+**No write stalled**, no answer was wrong, and all 3.3 million keys were equal at the end. **The run is invalid by its latency:** write p99 was 444 ms, and the median window's read p99 56 ms, while the echo probe had 69.
+99.47% of the requests were on schedule. More than 1% failed in two windows, which had 73 and 58 s of steal time. The store started at 2.88 GB and was still growing, as patches accumulate and the first full merges become due.
 
 ## Rebuilding uncached data
 
