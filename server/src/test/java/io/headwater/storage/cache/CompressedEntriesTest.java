@@ -89,12 +89,12 @@ class CompressedEntriesTest {
 
   @Test
   void writesThatAFormerLeaderFollowsKeepNoKeyCached() {
-    int formerKeyCount = UNCOMPRESSED_KEY_COUNT / 2;
-    for (int pass = 0; pass < 40; pass++) {
+    int formerKeyCount = 10;
+    for (int pass = 0; pass < 800; pass++) {
       for (int keyId = 1; keyId <= formerKeyCount; keyId++) {
         writeKey(createKey(-keyId), /* leading= */ pass < 5);
       }
-      for (int index = 0; pass >= 5 && index < 4 * UNCOMPRESSED_KEY_COUNT; index++) {
+      for (int index = 0; pass >= 5 && index < UNCOMPRESSED_KEY_COUNT / 8; index++) {
         readKey(createKey(random.nextInt(4 * UNCOMPRESSED_KEY_COUNT)));
       }
     }
