@@ -53,7 +53,7 @@ Three alternating runs against 0.3.0, with 10 s each. The new build also has sto
 
 **The busy case gained nothing**, although the table above promised a quarter, and its median rose. The cause is not known. The new format's cost was not
 separated, and in the spike every partition thread batched, whereas the product requires six tasks per interval.
-The next step is one worker that serves all partition queues, with others joining only while it is behind.
+[One worker](one-worker.md) has since replaced these threads and timers.
 
 ## Waiting for a CPU
 
