@@ -32,8 +32,37 @@ Rejected without a build:
   fullsync would have repaired the pages and listed nothing. Found by reading; `CollectionStoreTest.givesEqualCountsWithOtherEntriesAnotherHeader`.
 - **Garbage that expired "now".** After a promotion to a site whose clock was two hours behind, the pages stayed for those hours. `NoLeakedPages` found it in 2 of 36 seeds. The time is now 0.
 - **Scan pages by the density of members.** A client that removes what it has scanned got ever larger pages. A paged scan now counts members.
+- **A first write that could never succeed.** With equal scores and a long common prefix, separators hold a third and fourth copy of the members, so a packed set of 12 MiB needed
+  more than 34 MiB of pages. It now stays packed. The independent test found this, and that a lost collection never counted as equal to a paged one.
+
+## Speed
+
+`ZINCRBY` of a random member of 2 million that passes 14,000 ranks, in pipelines of 32. One run each, on 4 reserved cores of a busy host unless stated; µs of the partition's thread.
+Other changes to the write path landed between the rows, so no row is one change alone.
+
+| Build | Source | Sink | Writes/s |
+|---|--:|--:|--:|
+| First version; shared cores, and 1,400 ranks | 129 | 70 | 6,000 |
+| Unchanged parents are not rebuilt; deltas of one run need no search | 105 | 63 | 9,500 |
+| The same with pages of 2 KiB | 100 | 60 | 9,800 |
+| 4 KiB; children of a fixed size; deltas in place need no search | 83 | 54 | 11,500 |
+| The same, passing 200 ranks | 68 | 47 | 13,900 |
+
+Halving the pages gained almost nothing, which was the wrong guess: the cost is per changed page, mostly cache misses. A command changes three leaves and up to two parents, at about 9 µs each
+for the delta, hash, patch, log entry, write buffer and cache. Reading and editing them takes 29 µs. Composing patches took 6.5 µs, so a page is now rebased
+at a patch of `sqrt(2 × page × increment)` bytes instead of a quarter of the page. That change is not measured.
+
+**The target of 20,000/s at 20 million members is not shown,** and on this host it is missed at 2 million. Such a set was loaded and replicated once, in 210 s, with members in the order of their hashes.
+No idle cores were free to time it or Valkey. The link has room: 25 to 38 of 150 bytes. What could close the gap:
+
+1. Writing a page once per log entry instead of once per operation. Without pipelines, that saves the root and the upper levels of each command.
+2. Computing deltas, hashes and patches, 25 µs, on other threads. The sink's 54 µs would then be the limit.
+3. Buffers in interior pages.
+
+Four clients that each copied a sorted set of 32 MB of pages took nodes of 576 MiB to 1.2 GiB, as [large strings](bug-025-node-memory.md) do. None ran out of heap.
 
 ## Tests
 
 The simulation stores four keys' usual values as collections (`PagedValues`), so all its checkers apply to them unchanged, and a value of mixed pages matches no write.
+Eight seeds did not notice a read that combines a committed header with applied pages, so `UnappliedReadTest` scripts that.
 `check` pads the members of some collections. With a third of them padded, `--small-bounds` overflowed its queue so often that no recovery ended.

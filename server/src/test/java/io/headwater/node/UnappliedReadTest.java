@@ -3,11 +3,18 @@ package io.headwater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.collection.CollectionEdit;
+import io.headwater.collection.CollectionStore;
+import io.headwater.collection.CollectionView;
+import io.headwater.collection.ValueType;
+import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +73,51 @@ class UnappliedReadTest {
     }
 
     assertThat(getTombstoneBytes()).isZero();
+  }
+
+  @Test
+  void readOfAPagedCollectionSeesThePagesOfACommittedEntry() {
+    var create =
+        deployment.submitOperation(
+            NODE, List.of("list"), true, keyspace -> pushElements(keyspace, 100, 0));
+    assertThat(deployment.awaitResult(create)).isNull();
+    deployment.simulator.runFor(Duration.ofMillis(100));
+    holding = true;
+    var push =
+        deployment.submitOperation(
+            NODE, List.of("list"), true, keyspace -> pushElements(keyspace, 1, 7));
+    for (int count = 0; count < MAX_TASK_COUNT && !push.isDone(); count++) {
+      runHeldTask();
+    }
+    assertThat(push).isCompletedWithValue(null);
+
+    byte[][] firstElement = new byte[1][];
+    var read =
+        deployment.submitOperation(
+            NODE,
+            List.of("list"),
+            false,
+            keyspace -> firstElement[0] = openList(keyspace).getMember(0));
+    for (int count = 0; count < MAX_TASK_COUNT && !read.isDone(); count++) {
+      deployment.simulator.runFor(Duration.ofMillis(20));
+      runHeldTask();
+    }
+
+    assertThat(read).isCompletedWithValue(null);
+    assertThat(firstElement[0][0]).isEqualTo((byte) 7);
+  }
+
+  private static void pushElements(Keyspace keyspace, int count, int firstByte) {
+    byte[] element = Arrays.copyOf(new byte[] {(byte) firstByte}, 1000);
+    var edit =
+        new CollectionEdit(openList(keyspace))
+            .insertElements(0, Collections.nCopies(count, element));
+    CollectionStore.applyEdit(keyspace, createKey("list"), edit);
+  }
+
+  private static CollectionView openList(Keyspace keyspace) {
+    Key key = createKey("list");
+    return CollectionStore.openCollection(keyspace, key, ValueType.LIST, keyspace.getRecord(key));
   }
 
   private List<String> readPresentKeys(List<String> keys) {
