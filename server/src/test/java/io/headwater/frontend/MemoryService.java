@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.collection.PageTree;
+import io.headwater.collection.PagedHeader;
 import io.headwater.command.StagedKeyspace;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
@@ -209,6 +211,21 @@ final class MemoryService implements KeyValueService {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Replaces the paged collection {@code name} with one record, as earlier releases stored it. */
+  synchronized void packCollection(String name) {
+    Key key = new Key(name.getBytes(ISO_8859_1));
+    for (MemoryKeyspace keyspace : keyspaces.values()) {
+      keyspace.records.computeIfPresent(
+          key,
+          (_, header) ->
+              Records.replaceExpiry(
+                  new PageTree(key, PagedHeader.decodeHeader(header), keyspace.records::get)
+                      .packEntries()
+                      .getRecord(),
+                  Records.getExpiryMillis(header)));
+    }
   }
 
   private MemoryKeyspace openKeyspace(Submission submission) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.collection.PagedHeader;
 import io.headwater.collection.ValueType;
 import io.headwater.frontend.WireClient.Reply;
+import io.headwater.record.Records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,6 +137,7 @@ class ValkeyDifferentialTest {
         WireClient reference = new WireClient(valkey.port)) {
       WireClient client = server.connectClient();
       reference.callCommand("FLUSHALL");
+      var packing = new Random(2);
       for (String template : commands) {
         String text =
             Pattern.compile("[#@]")
@@ -146,6 +148,15 @@ class ValkeyDifferentialTest {
                             ? "{a}" + random.nextInt(2)
                             : "" + random.nextInt(50_000));
         List<List<String>> command = List.of(List.of(text.toLowerCase(Locale.ROOT).split(" ")));
+        // Commands also meet the large packed collections of earlier releases, with cached offsets.
+        byte[] record = server.service.getStoredRecord("{a}1");
+        if (record != null
+            && PagedHeader.isHeader(record)
+            && (!template.contains("#") || packing.nextInt(8) == 0)) {
+          server.service.packCollection("{a}1");
+          assertThat(server.service.getStoredRecord("{a}1"))
+              .hasSizeGreaterThan(Records.MIN_LARGE_BYTES);
+        }
         assertThat(runCommands(client, command))
             .as("%.100s", text)
             .isEqualTo(runCommands(reference, command));
