@@ -1,5 +1,7 @@
 # Bug 26: a relay that lost packets was not detected
 
+[Routing](routing.md) has replaced this fix and its tests. `RelayTreeTest` covers a relay that passes nothing on, and `BrokenPathTest` an outage of the sink.
+
 - **Found by** reasoning in [the relay's design](relay.md), and reproduced in the simulation.
 - **Symptom.** The second sink received nothing although its direct link worked.
 - **Cause.** A path counted as available while the relay reported credit. Nothing checked it from end to end.

@@ -1,5 +1,7 @@
 # Bug 195: an outage of a sink suspended a healthy relay
 
+[Routing](routing.md) has replaced this fix and its tests. `RelayTreeTest` covers a relay that passes nothing on, and `BrokenPathTest` an outage of the sink.
+
 - **Found by** an independent model that tested the fix of [bug 26](bug-026-lossy-relay.md).
 - **Symptom.** After an outage of 10 s, the source sent two copies for a minute. Both sinks lagged 17 s at 70% of the link.
 - **Cause.** Any silence was attributed to the relay, and the length of the next suspension never fell.

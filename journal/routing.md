@@ -38,8 +38,29 @@ The first version also sent that rate over the late path itself. On a full secon
 
 A wrong guess: a path was taken as failed only if a tick saw it stalled. A failover between two ticks then returned after 45 ms. A run of `check` on overloaded CPUs showed it.
 
+## Results
+
+All real runs were on eight cores of a busy virtual machine. They missed the latency limits, as the echo probe did, and every answer was right.
+
+**A broken path.** `bench --mode steady --nodes 3 --write-rate 3000 --read-rate 3000`, once, with a cut of both directions and of each one, before probes carried a rate.
+The highest lag that the benchmark measured was 1.68 s. `status` never understated it, and reported up to 2.07 s for a moment. On the relayed path it showed 0.5 to 0.6 s.
+
+**The catch-up of two sinks.** `bench --nodes 1 --write-rate 1000 --read-rate 0 --keys 8000 --cut 40s --link-mbps 1.5`. The three columns ran at the same time, twice.
+The simulated rows are `CatchUpScenario nodes=1 partitions=8 writes_per_second=1000 players=3000 cut_seconds=40 link_factor=0.48` with seeds 1 to 3.
+
+| | Before routing | Default | `max_direct_sinks = 1` |
+|---|---|---|---|
+| Catch-up, s | 14.0, 13.4 | 15.1, 17.3 | 10.1, 8.9 |
+| The source's bytes per missed write and sink, gross | 27.3, 27.4 | 28.5, 35.3 | 15.8, 13.6 |
+| Simulated catch-up, s | 13.7, 12.9, 13.3 | 13.7, 13.1, 13.1 | not run |
+| Simulated bytes | 30.7, 29.5, 30.2 | 30.7, 29.7, 29.8 | not run |
+
+The default runs changed no path, and the simulation shows no cost. Both real runs were slower all the same. The encoder compresses less when it waits for a CPU, which may explain that; it was not confirmed on an idle machine.
+
+**Six sites** were measured only in `RelayTreeTest`: no site sends over 2.1 copies, with no path cut and with each of seven.
+
 ## Limits
 
-- A relay that answers probes and takes packets, but drops them, is not detected. No known fault does that: a blocked encoder fills its queue, and the relay is then bypassed.
+- A relay that answers probes and takes packets, but drops them, is not detected. No known fault does that: a blocked encoder fills its queue, and the relay is bypassed 10 s later if the source has load.
 - Two failed paths can leave a sink three hops away, and it is then disconnected.
 - A return to the direct path restarts the sessions too, which adds about 0.6 s to the lag.

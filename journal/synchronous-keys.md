@@ -19,6 +19,9 @@ other clients can read the write before a sink has it.
 
 The stream, the link and the sink's acknowledgement each wait up to 60 or 70 ms for a batch. An `AckRequest` behind the write flushes all three, at most every 5 ms per partition.
 
+In simulated time, beside 100 other writes per second, a write takes 81 to 86 ms at a round trip of 80 ms, and 151 to 158 ms at 150 ms.
+Without the sink's flush one took 208 ms at 150 ms. Latency was not measured on real processes.
+
 ## Removing a sink
 
 "Every unforced promotion" failed on paper in one case: C alone confirms a write, `sink remove` drops C, and the source is lost before B has it. No promotion asks a removed site.
@@ -34,3 +37,8 @@ within the timeout from a fork without the write. Every position of the new epoc
 
 An independent model's test found that `lost-writes apply` wrote such keys past the wrapper, so the source showed a value that an unforced promotion then lost.
 Those writes now count as unconfirmed too. Expiry is the only other writer, and a sink's copy expires by itself after a promotion.
+
+## False alarms of the checkers
+
+Both new checkers first matched a value to the wrong write. The simulation took an applied lost write for its original, which has the same record.
+`check` took a count that a rejoined source read from its successor for one of its own unanswered increments. A read now counts only if no later write explains it.

@@ -132,6 +132,17 @@ class RelayTreeTest {
     assertThat(isRelayed()).isFalse();
   }
 
+  @Test
+  void bypassesARelayThatAnswersProbesButPassesNoPacketOn() {
+    sites.stallThread("b1", "link-encode-c", Duration.ofMinutes(10));
+    new LinkLoad(sites, 4000).startSender("a1", "c", Traffic.STREAM).bytesPerSecond = 100_000;
+
+    simulator.runUntil(() -> !isRelayed(), Duration.ofSeconds(15));
+
+    simulator.runFor(Duration.ofSeconds(60));
+    assertThat(isRelayed()).isFalse();
+  }
+
   /** Each case names the pair of sites whose path is cut, or none. */
   @ParameterizedTest
   @ValueSource(strings = {"", "ab", "ac", "ad", "bd", "bf", "ce", "bc"})

@@ -2,6 +2,7 @@ package io.headwater.link;
 
 import io.headwater.config.Routing;
 import io.headwater.link.gateway.LinkHub;
+import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.SimulatedNetwork;
 import io.headwater.simulation.SimulatedProcess;
@@ -33,6 +34,7 @@ public final class SimulatedSites {
   private final Map<String, Integer> nodeCounts = new LinkedHashMap<>();
   private final Map<String, SimulatedBottleneck> bottlenecks = new LinkedHashMap<>();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final Map<String, Scheduler> schedulers = new LinkedHashMap<>();
   public DeliveryListener deliveryListener = (_, _, _) -> {};
   long maxBytesPerSecond;
   Routing routing = Routing.DEFAULT;
@@ -113,7 +115,7 @@ public final class SimulatedSites {
             linkNetworkDecorator.apply(processNetwork),
             mesh,
             process.getClock(),
-            _ -> process.createScheduler(),
+            name -> createScheduler(process, name),
             partition ->
                 leaderOverrides
                     .getOrDefault(host, IntUnaryOperator.identity())
@@ -124,6 +126,16 @@ public final class SimulatedSites {
     var node = new Node(process, processNetwork, hub);
     nodes.put(host, node);
     return node;
+  }
+
+  private Scheduler createScheduler(SimulatedProcess process, String threadName) {
+    Scheduler scheduler = process.createScheduler();
+    schedulers.put(process.getHostName() + "/" + threadName, scheduler);
+    return scheduler;
+  }
+
+  void stallThread(String host, String threadName, Duration duration) {
+    getNode(host).process().stallScheduler(schedulers.get(host + "/" + threadName), duration);
   }
 
   public Node getNode(String host) {

@@ -27,6 +27,11 @@ final class SynchronousKeysTest {
   @CsvSource({"1, 80", "2, 150"})
   void writeTakesOneRoundTripAndDelaysNoOther(int sinkCount, int roundTripMillis) {
     startSites(3, sinkCount);
+    // Other writes keep the batches of the stream, the link and the acknowledgements busy.
+    for (int millis = 0; millis < 6000; millis += 10) {
+      deployment.simulator.schedule(
+          Duration.ofMillis(millis), () -> submitAtSource(Kind.UPDATE, sites.getKey(3)));
+    }
     for (int count = 0; count < 20; count++) {
       ClientOperation synchronous = submitAtSource(Kind.UPDATE, purchase);
       ClientOperation ordinary = submitAtSource(Kind.UPDATE, ordinaryKey);
@@ -35,7 +40,7 @@ final class SynchronousKeysTest {
 
       assertThat(List.of(synchronous, ordinary, read)).allMatch(operation -> operation.succeeded);
       assertThat(getMillis(synchronous))
-          .isBetween((double) roundTripMillis, roundTripMillis + 60.0);
+          .isBetween((double) roundTripMillis, roundTripMillis + 20.0);
       assertThat(getMillis(ordinary)).isLessThan(40);
       assertThat(getMillis(read)).isLessThan(40);
     }
