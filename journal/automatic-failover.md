@@ -39,3 +39,7 @@ With all rules, it finds no violation in 33 million states (two promotions, thre
 |---|---|---|
 | 8 reserved CPUs, with forwarding | 11.5; 11.1; 11.2 | No violation |
 | 20 CPUs at a load of 100 to 180 | **15.6**; 12.7; 11.5 | No violation |
+
+An independent test with five sites found that concurrent candidacies can all withdraw, and leave the sites with different promises, whose ballots never formed a majority.
+Each promise also restarted the silence, so the outage counted toward `failover_max_lag`. Both now refer to the last epoch that is not withdrawn.
+The simulation did not reproduce that race in twelve timings, so no test is known to fail without this change.

@@ -135,7 +135,7 @@ The price is paid by a removed site or a backup that is over 64 outages old: it 
 ## Later batches
 
 The target of 30,000 seeds on one commit **was not reached**: a seed took about 3 CPU-seconds on the shared host. In chunks from 230000000, 330000000, 430000000,
-530000000 and 630000000, 5,700 seeds ran on six commits from `3f5fce6d` to `8585b1ea`, and seven failed. 530000268 is above.
+530000000 and 630000000, 5,900 seeds ran on six commits from `3f5fce6d` to `8585b1ea`, and seven failed. 530000268 is above.
 
 | Seed | Verdict | Cause and change |
 |---|---|---|
@@ -144,4 +144,5 @@ The target of 30,000 seeds on one commit **was not reached**: a seed took about 
 | 530010343 | Missing advice | The former relay hid that a sink refused its source, so the operator never ran `sink add`. With routing, a script gets that cause in `status`. |
 | 530010361 | Simulated operator | It spent 10 s on each refused `promote`, and its 90 s ended before the two resets that `status` asked for. Unchanged. |
 | 630014093 | False alarm | Both sinks lost all disks after a failover, and granted the former source a lease. Its successor no longer existed, so no two sites wrote at once. `ExclusiveWriters` now ignores an emptied successor. |
-| 630014119 | False alarm, by its trace | `SynchronousWritesSurvive` took a read of a write that `lost-writes apply` had repeated for a read of its original. `b918e09c` matches the last such write. The seed was not replayed with that change. |
+| 630014119 | False alarm | `SynchronousWritesSurvive` took a read of a write that `lost-writes apply` had repeated for a read of its original. `b918e09c` matches the last such write. The seed then passes. |
+| 632000064 | **Open** | `TimelyFailover`, in a last chunk of 160 seeds at `da1607c2`. Nothing reaches the source. One sink agrees to a failover after 11.6 s, and the other, of three nodes, has not by 15 s. Suspects: its abstention for a busy link, and a new coordinator, which restarts the timeout. |

@@ -23,12 +23,13 @@ import org.slf4j.LoggerFactory;
  */
 final class FailoverElection {
   /**
-   * A site's view of the source of {@code promise}.
+   * A site's view of the source of {@code epoch}, its last that is not withdrawn. Concurrent
+   * candidacies can leave the sites with different promises.
    *
    * @param failoverDue whether the site is a voter that agrees to a failover
    * @param silenceMillis see {@link LeaseVoter#getSilenceMillis}
    */
-  record Ballot(long promise, boolean failoverDue, long silenceMillis, long lagMillis) {}
+  record Ballot(long epoch, boolean failoverDue, long silenceMillis, long lagMillis) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverElection.class);
 
@@ -94,7 +95,9 @@ final class FailoverElection {
                 .thenApply(
                     reply ->
                         reply.filter(
-                            ballot -> ballot.failoverDue && ballot.promise == document.epoch())),
+                            ballot ->
+                                ballot.failoverDue
+                                    && ballot.epoch == document.epochs().getLastActiveEpoch())),
         ballots ->
             ballots
                     .keySet()
@@ -105,9 +108,10 @@ final class FailoverElection {
   private CompletableFuture<Ballot> createBallot() {
     SiteMetadata document = context.getDocument();
     if (!document.isFailoverDue() || !document.voterState().voter()) {
-      return CompletableFuture.completedFuture(new Ballot(document.epoch(), false, 0, 0));
+      return CompletableFuture.completedFuture(
+          new Ballot(document.epochs().getLastActiveEpoch(), false, 0, 0));
     }
-    long silenceMillis = voter.getSilenceMillis();
+    long silenceMillis = voter.getSilenceMillis(document.epochs().getLastActiveEpoch());
     return context
         .collector()
         .getSiteStatus()
@@ -121,7 +125,7 @@ final class FailoverElection {
               long lagMillis =
                   progress == null ? Long.MAX_VALUE : (long) (progress.lagSeconds() * 1000);
               return new Ballot(
-                  document.epoch(),
+                  document.epochs().getLastActiveEpoch(),
                   context.control().hasPassed(backlogExpiryNanos),
                   silenceMillis,
                   lagMillis);

@@ -7,6 +7,8 @@ import io.headwater.cluster.sites.SiteContext;
 import io.headwater.config.FailoverConfig;
 import io.headwater.record.Epochs;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,6 +33,12 @@ final class LeaseVoter {
 
   private final SiteContext context;
   private final FailoverConfig config;
+
+  /**
+   * By former promise, the silence of its source, which counts again if its successors withdraw.
+   */
+  private final Map<Long, Long> formerSilencesMillis = new HashMap<>();
+
   private long silenceMillis;
   private long lastTickNanos;
   private long observedPromise = Epochs.NONE;
@@ -43,15 +51,23 @@ final class LeaseVoter {
     lastTickNanos = context.control().clock().getNanoTime();
   }
 
-  /** Returns a lower bound of the time since the last request of the promised source. */
-  long getSilenceMillis() {
-    return silenceMillis;
+  /** Returns a lower bound of the time since the last request of the source of {@code epoch}. */
+  long getSilenceMillis(long epoch) {
+    return epoch == observedPromise ? silenceMillis : formerSilencesMillis.getOrDefault(epoch, 0L);
   }
 
   void handleTick() {
     SiteMetadata document = context.getDocument();
     long elapsedMillis = (context.control().clock().getNanoTime() - lastTickNanos) / 1_000_000;
     lastTickNanos += elapsedMillis * 1_000_000;
+    if (document.epoch() != observedPromise) {
+      formerSilencesMillis.put(observedPromise, silenceMillis);
+    }
+    formerSilencesMillis
+        .keySet()
+        .removeIf(epoch -> !context.isCoordinator() || document.epochs().findRecord(epoch) == null);
+    formerSilencesMillis.replaceAll(
+        (_, millis) -> millis + Math.min(elapsedMillis, MAX_TICK_MILLIS));
     silenceMillis =
         context.isCoordinator() && document.epoch() == observedPromise
             ? silenceMillis + Math.min(elapsedMillis, MAX_TICK_MILLIS)

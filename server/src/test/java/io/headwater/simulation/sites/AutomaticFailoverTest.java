@@ -245,6 +245,27 @@ final class AutomaticFailoverTest {
     assertWritesSucceedFor(sites.siteA, 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 8})
+  void takesOverAfterConcurrentCandidacies(int delayIndex) {
+    startSites(1, 5);
+    Site returningSink = sites.deployment.sites.getLast();
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    returningSink.nodes.forEach(SiteNode::killProcess);
+    sites.runForSeconds(18 + 0.13 * delayIndex);
+    long returnNanos = sites.deployment.simulator.getNanoTime();
+
+    returningSink.nodes.forEach(SiteNode::startProcess);
+
+    assertThat(
+            sites.deployment.tryRunUntil(
+                () ->
+                    sites.deployment.sites.stream()
+                        .anyMatch(site -> site.lastWriteNanos > returnNanos),
+                Duration.ofSeconds(60)))
+        .isTrue();
+  }
+
   @Test
   void minorityOfFiveSitesFencesNobody() {
     startSites(1, 5);
