@@ -68,6 +68,9 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 25 | `NoAnswerWithoutData` | A running node may stay ready for 2 s after the site's last disk is lost | It learns that from a timeout. It answers no request meanwhile. |
 | 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown; the metadata of a site after the rollback of all its disks | A node can crash after its request has left. The request's lease bounds the delay, unless a fault in the deciding site delays the commit. A rollback undoes commands without one, and the site then learns them again from others. |
 | 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |
+| 28 | `MajoritySourceWins` | A rival that began after the promotion's first promise, although before a repeated `promote` | The repeated command only waits for the candidacy, so the rival is the later of two majorities. |
+| 29 | `ExclusiveWriters` | A successor whose site has lost all disks | It admits no write, and its voters have forgotten it. |
+| 30 | `AvailableSource`, `SourceAvailability` | Writes of synchronous keys; in `check`, only while the source is cut off | These keys give up promise 5. |
 
 ## Commands in the final phase
 
