@@ -33,7 +33,9 @@ class CheckCommandTest {
             .parseJson();
 
     assertThat(report.required("faults")).hasSize(5);
+    // ExclusiveWriters applies only to automatic failover, which is off.
     assertThat(report.required("checkers"))
+        .filteredOn(checker -> !checker.required("name").asText().equals("ExclusiveWriters"))
         .allSatisfy(
             checker ->
                 assertThat(checker.required("checked_count").asLong())
