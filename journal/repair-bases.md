@@ -73,6 +73,12 @@ and gets an exact delta. The reply also has the checksum of the sink's record, s
 
 By the codec's counters, the checksums alone are 0.3 of the first gain and 3.8 of the second. Signatures had filled the reverse direction with `uniform`.
 
+Those keys were freshly loaded, so most patches were empty. With nine earlier writes per profile (`partitions=2 writes_per_second=600 writers=UNIFORM players=20000 cut_seconds=20
+earlier_writes=300000`), the catch-up takes 7.9 instead of 6.0 s, with 54 bytes forward and 59 in reverse, which is then the limit.
+
+That scenario first took 11.7 s and 101 bytes, and found a bug. A cached base for which no delta had been sent still counted in the next fullsync, so the source asked for no signatures and sent
+an eighth of the keys whole. An entry now has the source's version, and serves only a sink that is not complete through it.
+
 **Limits.** The bases differ if the source has rewritten the key's base during the cut, or if the sink got the key by a first fullsync or rewrote its base in a repair.
 Such a key uses records or signatures as before, until both sites next write it whole. Two ways to align the bases again were not built: a flag in the stream for each
 rewrite at the source, and a rewrite threshold that depends on the record's hash.
