@@ -82,4 +82,6 @@ A sink now sends [its patch](repair-bases.md#sending-the-sinks-patch) instead.
 ## The first fullsync
 
 One partition sent 3,600 records of 3 KB per second, which is its window of 2 MiB per round trip. The window is now half of the partition's heap share, from 2 to 8 MiB.
-In `FirstFullsyncTest`, one partition then fills over 90% of 128 Mbit/s at 150 ms, instead of 54%. It has not been measured on processes.
+In `FirstFullsyncTest`, one partition then fills over 90% of 128 Mbit/s at 150 ms, instead of 54%. On processes, `scripts/measure-first-fullsync` used 87% of 23.5 Mbit/s, a target node's share, with 150,000 keys on a busy host.
+With 400,000 keys on an idle one it used 82% of 100 Mbit/s, at 537 instead of 403 bytes per key, probably because one encoder thread then passes records to zstd.
+Both are single runs of under 25 s that include the start of the sessions, so the target of 90% is not shown.
