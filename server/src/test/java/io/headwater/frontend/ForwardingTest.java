@@ -135,9 +135,7 @@ class ForwardingTest {
   @ParameterizedTest
   @CsvSource({"BLPOP a 0", "BLPOP a 0.001"})
   void recordSizeLimitsTheAttemptsInProgress(String command) throws IOException {
-    for (int index = 0; index < 12; index++) {
-      writeLocally("RPUSH a " + "x".repeat(1_000_000));
-    }
+    writeLargePackedList();
     ForwardedBatch attempt = startCountedAttempt();
     server.connectClient().sendCommands(command);
     source.takeBatch();
@@ -153,9 +151,7 @@ class ForwardingTest {
   @ParameterizedTest
   @CsvSource({"BLPOP a {a}small 0", "BLPOP a {a}absent 0", "BLPOP {a}absent a 0"})
   void recordSizeLimitsTheAttemptsOfAPopWithSeveralKeys(String command) throws IOException {
-    for (int index = 0; index < 12; index++) {
-      writeLocally("RPUSH a " + "x".repeat(1_000_000));
-    }
+    writeLargePackedList();
     writeLocally("RPUSH {a}small 1");
     ForwardedBatch attempt = startCountedAttempt();
     startPop("BLPOP a 0");
@@ -171,9 +167,7 @@ class ForwardingTest {
 
   @Test
   void popsOfALargeRecordStartInTheOrderOfTheirArrival() throws IOException {
-    for (int index = 0; index < 12; index++) {
-      writeLocally("RPUSH a " + "x".repeat(1_000_000));
-    }
+    writeLargePackedList();
     var _ = startCountedAttempt();
     startPop("BLPOP a 0");
     ForwardedBatch attempt = source.takeBatch();
@@ -194,9 +188,7 @@ class ForwardingTest {
 
   @Test
   void closedConnectionLeavesTheQueueOfALargeRecord() throws IOException {
-    for (int index = 0; index < 12; index++) {
-      writeLocally("RPUSH a " + "x".repeat(1_000_000));
-    }
+    writeLargePackedList();
     ForwardedBatch attempt = startCountedAttempt();
     startPop("BLPOP a 0");
     source.takeBatch();
@@ -685,6 +677,16 @@ class ForwardingTest {
     server.setLeaders(false, _ -> 0);
     client.callCommand(command);
     server.setLeaders(true, _ -> 0);
+  }
+
+  /**
+   * A pop rewrites the whole list {@code a} only if it is packed, as earlier releases stored it.
+   */
+  private void writeLargePackedList() throws IOException {
+    for (int index = 0; index < 12; index++) {
+      writeLocally("RPUSH a " + "x".repeat(1_000_000));
+    }
+    server.service.packCollection("a");
   }
 
   /** Returns the attempt of a {@code BLPOP} that follows its read of the existing key {@code a}. */
