@@ -1,5 +1,38 @@
 # Comparison with release 0.3.0
 
+## `455dc2b5`
+
+Release 0.3.0 (`2c7c2c71`) and `455dc2b5` alternated three times, 0.3.0 first, on one otherwise idle virtual machine (AMD EPYC, 32 cores, 128 GiB). No run was repeated or left out.
+
+```sh
+bin/headwater bench --cut 60s --warm-up 20s --steady 20s --settle 10s
+```
+
+That is `quick` with shorter phases, default recovery and default settings. No run had a wrong answer, a mismatch or a failed request. CPU seconds are those of the source and the two sinks.
+
+| | 0.3.0: 1 | 2 | 3 | `455dc2b5`: 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| Verdict | invalid | invalid | valid | valid | valid | valid |
+| Steal time, s | 10.6 | 0.7 | 4.1 | 0.9 | 0.9 | 0.9 |
+| Worst echo p99, ms | 5.5 | 6.3 | 5.1 | 4.1 | 6.1 | 4.6 |
+| Catch-up, s | 11.6 | 11.0 | 10.9 | 8.7 | 9.3 | 9.4 |
+| Link utilization in the catch-up | 65% | 67% | 66% | 81% | 80% | 77% |
+| Steady link bytes per write and sink | 26.8 | 26.7 | 26.7 | 26.7 | 26.6 | 26.6 |
+| Bytes per missed write: gross; net | 24.7; 19.5 | 24.0; 19.1 | 23.6; 18.8 | 23.0; 19.2 | 24.2; 20.0 | 23.8; 19.6 |
+| Worst read p99, ms | **10.6** | **20.9** | 8.5 | 8.9 | 9.5 | 8.5 |
+| Write p50 of all phases, ms | 6.2 | 6.0 | 6.1 | 3.0 | 2.9 | 3.0 |
+| Write p99: steady; cut, ms | 12.9; 9.9 | 14.2; 9.4 | 11.9; 9.7 | 7.5; 6.0 | 7.3; 5.7 | 7.2; 6.0 |
+| Write p99: catch-up; after it, ms | 17.8; 12.7 | 21.0; 12.2 | 15.2; 12.2 | 20.7; 17.9 | 20.9; 16.3 | 19.6; 16.3 |
+| CPU s, steady | 83 + 52 + 52 | 75 + 48 + 48 | 75 + 48 + 48 | 91 + 48 + 47 | 90 + 46 + 46 | 91 + 46 + 46 |
+| CPU s, cut | 192 + 69 + 69 | 181 + 67 + 67 | 192 + 70 + 69 | 258 + 74 + 74 | 253 + 71 + 71 | 260 + 75 + 75 |
+| CPU s, catch-up | 82 + 57 + 55 | 77 + 54 + 53 | 79 + 53 + 52 | 66 + 54 + 54 | 70 + 56 + 55 | 72 + 56 + 57 |
+
+- By the medians, the catch-up takes 0.85 times as long and write p50 halves. Bytes per write and per missed write did not improve.
+- Both invalid runs failed only the limit of 10 ms on read p99 in every window. `455dc2b5` meets it by 0.5 to 1.5 ms. Two runs of 0.3.0 had more steal time, so the verdicts alone show no gain.
+- **Write p99 after the catch-up is worse in every run**: a median of 16.3 ms instead of 12.2. The cause was not investigated. In the catch-up it is 20.7 ms instead of 17.8, within the range of 0.3.0.
+- **The source uses more CPU time**: 1.21 times in steady load and 1.35 times in the cut.
+- Recovery after an overflow was not measured.
+
 ## `dd6495c7`
 
 **These runs did not alternate.** The commit that was to alternate with release 0.3.0 (`2c7c2c71`) did not compile, so `dd6495c7` ran afterwards, three times in all, on another
