@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The division of one machine's CPUs among local nodes and the generator. Each source node and each
  * generator thread has CPUs of its own. A sink node has one for requests, and all sinks share the
- * rest, except the last, which is left to the operating system (journal/cpu-assignment.md).
+ * rest, except the last, which is left to the operating system
+ * (journal/decisions/cpu-assignment.md).
  *
  * @param nodes in the order of sites, the source first
  */

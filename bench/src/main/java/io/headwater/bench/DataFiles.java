@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * The files of a running node, on disk and in Linux's page cache. Evicting their pages needs no
- * privilege, unlike a cgroup (journal/benchmark-slice.md). Thread-safe.
+ * privilege, unlike a cgroup (journal/decisions/benchmark-slice.md). Thread-safe.
  */
 final class DataFiles {
   /** The number of {@code cachestat} on all architectures, since Linux 6.5. */

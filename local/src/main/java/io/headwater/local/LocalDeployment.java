@@ -26,7 +26,8 @@ public final class LocalDeployment {
 
   /**
    * Processes start in this JVM's session. Linux shares the cores equally between sessions, so
-   * thread priorities order the work of different nodes only inside one (journal/node-cpu.md).
+   * thread priorities order the work of different nodes only inside one
+   * (journal/decisions/node-cpu.md).
    */
   public LocalDeployment(Path directory) {
     this(directory, false);

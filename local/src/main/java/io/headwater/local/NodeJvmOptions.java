@@ -24,7 +24,7 @@ public final class NodeJvmOptions {
 
   /**
    * Uses huge pages, and keeps freed memory for the next memtable. On a virtual machine the first
-   * write to a new huge page can stop all writes for 9 ms (journal/cpu-assignment.md).
+   * write to a new huge page can stop all writes for 9 ms (journal/decisions/cpu-assignment.md).
    */
   private static final String REUSING_ALLOCATOR_SETTINGS =
       "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576"
@@ -59,7 +59,8 @@ public final class NodeJvmOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.addAll(createHeapOptions(config));
     options.add("-XX:+UseCompactObjectHeaders");
-    // Nearly halves the compiler's work at the start of a catch-up (journal/catch-up-latency.md).
+    // Nearly halves the compiler's work at the start of a catch-up
+    // (journal/decisions/catch-up-latency.md).
     options.addAll(List.of("-XX:MaxInlineLevel=7", "-XX:InlineSmallCode=1200"));
 
     // Netty would record a stack trace for one buffer in 128, on the event loops.

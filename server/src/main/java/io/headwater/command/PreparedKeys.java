@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a large request and their slot, computed off the event loop that handles it
- * (journal/bug-493-read-of-many-keys.md). See {@link Arguments#prepareKeys}.
+ * (journal/bugs/493-read-of-many-keys.md). See {@link Arguments#prepareKeys}.
  */
 final class PreparedKeys extends AbstractList<Key> implements RandomAccess {
   final KeyPositions positions;

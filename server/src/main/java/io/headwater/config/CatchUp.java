@@ -1,6 +1,6 @@
 package io.headwater.config;
 
-/** The values of {@code replication.catch_up}; journal/catch-up.md compares them. */
+/** The values of {@code replication.catch_up}; journal/decisions/catch-up.md compares them. */
 public enum CatchUp {
   /** Chooses for each partition the method that sends fewer bytes. */
   AUTO,

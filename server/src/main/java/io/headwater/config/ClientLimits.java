@@ -19,7 +19,7 @@ import java.time.Duration;
  * @param forwardWrites whether a sink forwards writes to the source, so that clients work at every
  *     site and follow a takeover. It is off by default because such a write takes a round trip
  *     between sites, and an application may rely on {@code READONLY}. See
- *     journal/forwarded-writes.md.
+ *     journal/decisions/forwarded-writes.md.
  * @param forwardTimeout how long a forwarded write waits for the source's reply and for the sink to
  *     apply it
  */

@@ -31,7 +31,10 @@ final class ConfigParser {
   /** Below this, the JVM and RocksDB's write buffers alone exceed the budget. */
   private static final long MIN_MEMORY_BYTES = 128L << 20;
 
-  /** See journal/cold-start.md. A smaller node has no spare memory or CPU time for a warm-up. */
+  /**
+   * See journal/decisions/cold-start.md. A smaller node has no spare memory or CPU time for a
+   * warm-up.
+   */
   private static final Duration DEFAULT_WARM_UP = Duration.ofSeconds(10);
 
   private static final long MIN_WARM_UP_MEMORY_BYTES = 4L << 30;

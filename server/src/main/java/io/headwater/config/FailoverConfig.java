@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param automatic whether sinks replace a silent source without an operator. It is off by default,
  *     because a source that is cut off from a majority then refuses writes. Turn it on where an
- *     outage until an operator acts costs more (journal/automatic-failover.md).
+ *     outage until an operator acts costs more (journal/decisions/automatic-failover.md).
  * @param timeout for how long a majority must not have heard the source
  * @param maxLag the most that a sink may have lagged at the source's last contact
  */

@@ -11,7 +11,7 @@ public record Routing(boolean enabled, int maxDirectSinks) {
   /**
    * Two sinks are both direct. A limit of 1 nearly halves the source's link bytes for them, but
    * needs the capacity between the sinks and adds a hop to the second one's lag. Use it if the
-   * source's link is the bottleneck; see journal/routing.md.
+   * source's link is the bottleneck; see journal/decisions/routing.md.
    */
   public static final Routing DEFAULT = new Routing(true, 2);
 }

@@ -23,7 +23,10 @@ public final class BlockSignatures {
   private static final int FORMAT_VERSION = 1;
   private static final int MIN_BLOCK_BYTES = 32;
 
-  /** Times the square root of the record length; journal/catch-up-bytes.md compares factors. */
+  /**
+   * Times the square root of the record length; journal/measurements/catch-up-bytes.md compares
+   * factors.
+   */
   private static final double BLOCK_FACTOR = 1.5;
 
   /** Even if no block is in the target, at most 1 in 2^14 deltas has a collision. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Deltas between the contents of two values that a client has compressed: {@link #MARKER}, then a
  * delta between their {@link InflatedRecords inflated forms}. Their result depends on the
  * platform's zlib, so only a sink's leader applies them, and verifies a checksum; replicas get the
- * record (journal/deflated-values.md). The static methods are thread-safe.
+ * record (journal/decisions/deflated-values.md). The static methods are thread-safe.
  */
 public final class InflatedDeltas {
   /** Differs, with high probability, between platforms whose zlib gives different bytes. */

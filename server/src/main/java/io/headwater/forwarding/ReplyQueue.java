@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /**
  * At the source's leader, sends replies and the changes for which clients wait, ahead of the batch
- * intervals of the stream and the link (journal/forwarded-writes.md).
+ * intervals of the stream and the link (journal/decisions/forwarded-writes.md).
  */
 final class ReplyQueue {
   /** Each flush costs a packet, and a log entry at the sink. */

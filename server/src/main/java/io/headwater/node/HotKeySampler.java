@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /**
  * Estimates the request rates of the busiest keys over the last one or two windows. The share of
  * requests that it samples falls as a window fills, so its cost grows with the logarithm of the
- * load (journal/load-balance.md). Thread-safe.
+ * load (journal/decisions/load-balance.md). Thread-safe.
  */
 final class HotKeySampler {
   /** Longer keys are counted, and shown, by a prefix of this length. */

@@ -147,8 +147,8 @@ final class NodeThreads implements AutoCloseable {
 
   /**
    * Returns the consensus loop on a small node, where two event loops would spend much of their
-   * time waking each other (journal/event-loop.md). Of several request CPUs, one is left to that
-   * loop.
+   * time waking each other (journal/decisions/event-loop.md). Of several request CPUs, one is left
+   * to that loop.
    */
   EventLoopGroup createClientEventLoops() {
     int loopCount =
@@ -193,7 +193,10 @@ final class NodeThreads implements AutoCloseable {
         .toList();
   }
 
-  /** Reads wait for the disk, so the thread count bounds their rate (journal/read-path.md). */
+  /**
+   * Reads wait for the disk, so the thread count bounds their rate
+   * (journal/decisions/read-path.md).
+   */
   Executor createReadPool() {
     return createPool("read-", Math.clamp(4L * cores, 8, 64));
   }

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the JVM compile the paths of reads, writes, replication and repair before clients need
  * them, by running a load on scratch sites inside this process. They share no data with the real
- * node, which runs meanwhile, and their failure only ends the warm-up (journal/cold-start.md).
+ * node, which runs meanwhile, and their failure only ends the warm-up
+ * (journal/decisions/cold-start.md).
  */
 final class WarmUp {
   /** The commands that the scratch sites executed, and the bytes of their link. */

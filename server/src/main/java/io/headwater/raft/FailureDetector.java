@@ -7,7 +7,8 @@ import java.util.function.IntPredicate;
 /**
  * Suspects a node that leads local replicas before {@link Ticks#LEADER_TIMEOUT}, if it has been
  * punctual so far. Each delay of its messages or of the local ticks extends its timeout for {@link
- * Ticks#DELAY_HISTORY}, so a busy machine keeps the full one (journal/failure-detection.md).
+ * Ticks#DELAY_HISTORY}, so a busy machine keeps the full one
+ * (journal/decisions/failure-detection.md).
  *
  * <p>A wrong suspicion costs at most an election. No read or write depends on a timeout.
  */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param recoveryPositions for such a member, the entry that began its last recovery. A log of that
  *     member that ends earlier is a copy from before that recovery, whatever its high-water mark
- *     says (journal/bug-006-former-path.md).
+ *     says (journal/bugs/006-former-path.md).
  */
 record GroupConfiguration(Membership membership, Map<Integer, LogPosition> recoveryPositions) {
   LogPosition getRecoveryPosition(int nodeId) {

@@ -147,7 +147,8 @@ final class GroupReplica {
 
   /**
    * Empty replicas form a group again if all of its disks are missing. A disk that returns must
-   * then neither be erased by that group nor mix its log with it (journal/disk-rollback.md).
+   * then neither be erased by that group nor mix its log with it
+   * (journal/decisions/disk-rollback.md).
    */
   private boolean checkIncarnation(int senderNodeId, int incarnation) {
     int localIncarnation = log.getIncarnation();

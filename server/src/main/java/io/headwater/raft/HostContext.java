@@ -26,7 +26,7 @@ final class HostContext {
 
   /**
    * After {@link #IDLE_NANOS} without a transfer, its rate starts here and doubles up to the limit,
-   * so that both ends compile its code without delaying reads (journal/membership.md).
+   * so that both ends compile its code without delaying reads (journal/decisions/membership.md).
    */
   private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
 

@@ -20,7 +20,7 @@ final class MachineDriver {
 
   /**
    * A busy follower collects this much for one store batch, or the entries of this time
-   * (journal/one-worker.md).
+   * (journal/decisions/one-worker.md).
    */
   private static final long DEFERRED_BYTES = 48 << 10;
 
@@ -30,7 +30,8 @@ final class MachineDriver {
 
   /**
    * The window for the entries that arrived during an installation. Their keys are uncached, and
-   * the machine's scheduler may also run groups that this node leads (journal/replica-transfer.md).
+   * the machine's scheduler may also run groups that this node leads
+   * (journal/decisions/replica-transfer.md).
    */
   private static final long POST_INSTALL_WINDOW_BYTES = 32 << 10;
 

@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /**
  * Limits a leader's proposals to the rate at which a quorum applies them, because a successor must
- * apply its backlog before it can serve (journal/bug-510-hot-sorted-set.md). No proposal waits
+ * apply its backlog before it can serve (journal/bugs/510-hot-sorted-set.md). No proposal waits
  * longer than {@link Ticks#MAX_PROPOSAL_DELAY}, so a follower that applies nothing does not stop
  * the group.
  */

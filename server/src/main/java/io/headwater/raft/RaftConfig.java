@@ -7,7 +7,7 @@ import java.time.Duration;
  * Limits of a node's Raft groups.
  *
  * @param batchInterval under load, the time between two batches of proposals and ReadIndex calls
- *     (journal/raft-and-log.md)
+ *     (journal/decisions/raft-and-log.md)
  * @param windowBytes the unacknowledged bytes to one peer, and the bytes queued for the state
  *     machines; each group gets an equal share
  * @param maxBacklogBytes the unapplied bytes of a group, or the unsynced bytes of the node, above

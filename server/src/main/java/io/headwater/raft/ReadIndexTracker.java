@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * commit index and a majority of the leader's membership has shown, after the round began, that it
  * is still in the leader's term. Among three voters, a follower and the leader are that majority.
  * Under a load with few entries, a leader probes only a majority, and the other voters one batch
- * later if the round is still open (journal/read-rounds.md).
+ * later if the round is still open (journal/decisions/read-rounds.md).
  */
 final class ReadIndexTracker {
   private static final ReadReply NO_REPLY = new ReadReply(0, false, 0, 0);

@@ -24,7 +24,7 @@ final class SnapshotSender {
 
   /**
    * The background limit is in bytes of scans, each of which takes over four times the CPU time of
-   * a copied one (journal/replica-transfer.md).
+   * a copied one (journal/decisions/replica-transfer.md).
    */
   private static final int FILE_COST_DIVISOR = 4;
 

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * last change. It starts as a recovering replica, and every way out of that state invalidates the
  * token: either all holders answer its request, or a leader recovers it, for which some holder must
  * have heard from a voter that is not a holder. So a copy of that log cannot pass once the replica
- * has counted toward a majority again (journal/disk-rollback.md).
+ * has counted toward a majority again (journal/decisions/disk-rollback.md).
  *
  * <p>A log with a valid high-water mark passes with an invalid token too, because its holder may
  * have restarted. But a copy may have used the token on another host, so the replica keeps the

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies slot groups from the {@link FrozenSender}s of other sites, one donor and position at a
- * time (journal/frozen-sender.md). The copies stay unpublished until the fork. A group whose hash
- * was equal is held durably, so a later session or leader copies only the others. It has no
- * timeout: the promotion chooses again if a donor stops answering.
+ * time (journal/decisions/frozen-sender.md). The copies stay unpublished until the fork. A group
+ * whose hash was equal is held durably, so a later session or leader copies only the others. It has
+ * no timeout: the promotion chooses again if a donor stops answering.
  */
 final class CandidateCatchUp {
   /** Four heartbeats. The donor's next leader knows nothing of a session, and stays silent. */

@@ -59,12 +59,15 @@ final class InboundPipeline {
   /** Reads wait while an entry is applied, so entries are small. */
   private static final long MAX_ENTRY_BYTES = 96 << 10;
 
-  /** With one entry at a time, the commit latency would limit a replay (journal/link-use.md). */
+  /**
+   * With one entry at a time, the commit latency would limit a replay
+   * (journal/decisions/link-use.md).
+   */
   private static final int MAX_UNAPPLIED_ENTRIES = 6;
 
   /**
    * The keys of the next packets are loaded while earlier ones are evaluated. One step covers at
-   * least a packet and then up to this many statements (journal/repair-pipeline.md).
+   * least a packet and then up to this many statements (journal/decisions/repair-pipeline.md).
    */
   private static final int MAX_PREFETCHED_STATEMENTS = 256;
 

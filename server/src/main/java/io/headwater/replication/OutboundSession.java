@@ -178,8 +178,8 @@ final class OutboundSession {
 
   /**
    * A leader change drops packets. If it dropped Open or Hello, the reply to a heartbeat ends this
-   * session before the open timeout does (journal/leader-change.md). A sink that has not entered
-   * this epoch gets none, because it would answer Reset while it commits the epoch.
+   * session before the open timeout does (journal/decisions/leader-change.md). A sink that has not
+   * entered this epoch gets none, because it would answer Reset while it commits the epoch.
    */
   private void sendHandshakeHeartbeat(Duration interval) {
     if (sink.getRecord().completePosition.epoch() == context.state().epoch

@@ -4,9 +4,9 @@ import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
 
 /**
  * A byte rate limit that takes idle resources and yields to foreground requests
- * (journal/catch-up-control.md). Requests are <i>slow</i> above both the target latency and their
- * baseline, which is their latency without background work. A lower rate cannot improve on that
- * baseline, and would only prolong the work. Thread-safe.
+ * (journal/decisions/catch-up-control.md). Requests are <i>slow</i> above both the target latency
+ * and their baseline, which is their latency without background work. A lower rate cannot improve
+ * on that baseline, and would only prolong the work. Thread-safe.
  */
 final class AdaptiveRateLimiter {
   static final long ADJUSTMENT_PERIOD_MILLIS = 100;
@@ -47,7 +47,8 @@ final class AdaptiveRateLimiter {
 
   /**
    * New work costs several times more per byte, until its code is compiled. Beside foreground
-   * requests it therefore starts at this share of the minimum rate (journal/catch-up-latency.md).
+   * requests it therefore starts at this share of the minimum rate
+   * (journal/decisions/catch-up-latency.md).
    */
   private static final double INITIAL_SHARE = 0.25;
 

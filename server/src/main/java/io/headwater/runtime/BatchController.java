@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Chooses the one factor by which a node scales all its batch intervals. Short intervals take a
  * third of the latency, and long ones save a third of the CPU time, so the factor follows the CPU
- * utilization (journal/batching-by-load.md). One thread at a time may call it.
+ * utilization (journal/decisions/batching-by-load.md). One thread at a time may call it.
  */
 public final class BatchController {
   public static final Duration SAMPLE_PERIOD = Duration.ofMillis(200);

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Estimates the latency that foreground requests would have without background work. It is sampled
  * while there is none. That estimate can be outdated during a long catch-up, since a reconnected
  * sink also applies live writes, so a <i>probe</i> measures it again while the work has almost
- * stopped (journal/catch-up-control.md).
+ * stopped (journal/decisions/catch-up-control.md).
  */
 final class LatencyBaseline {
   /** The idle baseline is the upper quartile of this many samples, which cover one minute. */

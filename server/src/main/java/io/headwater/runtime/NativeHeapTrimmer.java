@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Returns the C allocator's free pages to Linux while the process is close to its memory limit.
  * glibc keeps them resident otherwise. Trimming locks the allocator and makes it fault the pages in
- * again, so it does not run below that threshold (journal/node-cpu.md).
+ * again, so it does not run below that threshold (journal/decisions/node-cpu.md).
  */
 public final class NativeHeapTrimmer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NativeHeapTrimmer.class);

@@ -21,7 +21,10 @@ public final class ResourceMonitor {
   /** On many CPUs, threads begin to wait when less than this share is idle. */
   private static final double MIN_IDLE_SHARE = 0.15;
 
-  /** On few CPUs they wait unless one is idle, or a third of them (journal/catch-up-control.md). */
+  /**
+   * On few CPUs they wait unless one is idle, or a third of them
+   * (journal/decisions/catch-up-control.md).
+   */
   private static final double MAX_REQUIRED_IDLE_SHARE = 1.0 / 3;
 
   /** An uncached request takes two reads, so a longer mean breaks a read p99 of 10 ms. */

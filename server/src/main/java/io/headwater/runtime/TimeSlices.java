@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Tells Linux that a thread runs briefly and is urgent. From 6.12 on, its wakeup then preempts a
  * compaction, the compiler or the collector, and its share of the CPU time stays the same. Earlier
- * kernels ignore the request (journal/batching-by-load.md).
+ * kernels ignore the request (journal/decisions/batching-by-load.md).
  */
 public final class TimeSlices {
   private static final long SHORT_SLICE_NANOS = 100_000;

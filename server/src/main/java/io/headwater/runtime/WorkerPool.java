@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the tasks of many {@link Scheduler}s, which may block, on as few threads as keep up with
  * them. A wakeup and the cold caches after it cost as much as several writes
- * (journal/one-worker.md).
+ * (journal/decisions/one-worker.md).
  *
  * <p>While an event loop polls, the pool holds the tasks of {@link Scheduler#executeInBatch} for
  * one batch per interval. One worker runs that batch, and another joins only if a scheduler has

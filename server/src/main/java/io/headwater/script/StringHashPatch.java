@@ -7,7 +7,7 @@ import java.util.zip.CRC32;
 /**
  * Makes the Lua library hash every byte of a string. {@code luaS_newlstr} reads at most 32, so
  * interning long strings that differ in other bytes takes quadratic time
- * (journal/bug-115-similar-strings.md).
+ * (journal/bugs/115-similar-strings.md).
  *
  * <p>The replacement keeps Lua's function for the first 2 KiB, which keeps the order in which
  * {@code pairs} visits shorter keys. It hashes the rest with the processor's CRC-32C instruction,

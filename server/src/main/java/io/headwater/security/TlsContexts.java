@@ -17,7 +17,8 @@ import javax.net.ssl.X509TrustManager;
 
 /**
  * The TLS configurations built from one version of a node's files. Netty uses BoringSSL where its
- * native library loads, and the JDK's provider elsewhere; journal/security.md compares them.
+ * native library loads, and the JDK's provider elsewhere; journal/decisions/security.md compares
+ * them.
  *
  * @param publicServer for the client and admin ports, whose users authenticate by password
  * @param nodeServer for the peer and link ports, which require a certificate

@@ -8,10 +8,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transfer that updates an outdated replica in place (journal/replica-transfer.md). The
- * receiver's token has the highest version of each hash tree leaf. The sender sends the keys above
- * that version whole, and a fingerprint of each other key. A chunk is a {@link ChunkType}, its
- * content, and a checksum that also covers the chunk's number.
+ * The transfer that updates an outdated replica in place (journal/decisions/replica-transfer.md).
+ * The receiver's token has the highest version of each hash tree leaf. The sender sends the keys
+ * above that version whole, and a fingerprint of each other key. A chunk is a {@link ChunkType},
+ * its content, and a checksum that also covers the chunk's number.
  */
 final class DifferenceFormat {
   enum ChunkType {

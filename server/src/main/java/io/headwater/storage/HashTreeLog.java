@@ -9,10 +9,10 @@ import java.util.List;
 
 /**
  * Persists a {@link HashTree} with each write to the engine, without a row per changed leaf (see
- * journal/hash-tree.md). The stored tree is a row of all leaves, then numbered log rows, then a
- * short tail in the partition's state row. Each is a sequence of whole leaves, and later ones
- * replace earlier ones. A new row of all leaves restarts the numbering, so log rows are overwritten
- * rather than deleted. Not thread-safe.
+ * journal/decisions/hash-tree.md). The stored tree is a row of all leaves, then numbered log rows,
+ * then a short tail in the partition's state row. Each is a sequence of whole leaves, and later
+ * ones replace earlier ones. A new row of all leaves restarts the numbering, so log rows are
+ * overwritten rather than deleted. Not thread-safe.
  */
 public final class HashTreeLog {
   private static final int MAX_TAIL_LEAVES = 8;

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One change of a key, in the form in which it is stored. Storing it reads nothing, so only the
- * replica that calls {@link #planWrite} needs the key's record (journal/blind-followers.md).
+ * replica that calls {@link #planWrite} needs the key's record
+ * (journal/decisions/blind-followers.md).
  *
  * @param previous the key's metadata before this change, earlier changes of the batch included
  * @param next null removes the key without a tombstone
@@ -88,7 +89,8 @@ public record KeyWrite(
 
   /**
    * A page of a collection gets many small edits, and each composition parses them all. The root
-   * minimizes the bytes of its patches and bases per change (journal/paged-collections.md).
+   * minimizes the bytes of its patches and bases per change
+   * (journal/decisions/paged-collections.md).
    */
   private static int computeMaxPatchBytes(Key key, int recordBytes, int incrementBytes) {
     int maxBytes = MetadataRow.getMaxPatchBytes(recordBytes);

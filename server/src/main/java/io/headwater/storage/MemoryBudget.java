@@ -8,7 +8,7 @@ package io.headwater.storage;
 public record MemoryBudget(long totalBytes) {
   public static final long MIN_BYTES = 32L << 20;
 
-  /** What an open database needs without any cached data (journal/storage-unit.md). */
+  /** What an open database needs without any cached data (journal/decisions/storage-unit.md). */
   private static final long DATABASE_BYTES = 700 << 10;
 
   /** Beyond this size, the log's rotation of flushes leaves the memory unused. */

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a partition's batches on the heap until a checkpoint writes them to the engine, and shows
- * the engine as if it had them already (journal/write-back.md). New batches join the <i>active</i>
- * changes. A checkpoint <i>freezes</i> those, and drops them once the engine holds them.
+ * the engine as if it had them already (journal/decisions/write-back.md). New batches join the
+ * <i>active</i> changes. A checkpoint <i>freezes</i> those, and drops them once the engine holds
+ * them.
  *
  * <p>Reads are thread-safe and see published batches only. All other methods need the partition's
  * lock. This object's own lock orders snapshots with the start and the end of a checkpoint.

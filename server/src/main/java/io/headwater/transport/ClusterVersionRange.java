@@ -4,7 +4,10 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 
-/** The values of {@code cluster_version} at which a node can run (journal/rolling-upgrades.md). */
+/**
+ * The values of {@code cluster_version} at which a node can run
+ * (journal/decisions/rolling-upgrades.md).
+ */
 public record ClusterVersionRange(int lowest, int highest) {
   public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(1, 1);
 

@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event loop that, while a batch is scheduled, sleeps outside the selector and polls at fixed
  * times. No packet and no other thread wakes it then, which would cost both sides more than a
- * request does (journal/event-loop.md).
+ * request does (journal/decisions/event-loop.md).
  *
  * <p>Other loops can follow it as their <i>primary</i> loop. While it polls and has time to spare,
  * they <i>attach</i> to it: its thread runs their sockets and tasks, and theirs sleep. If it is
- * busy, they poll on their own threads (journal/one-worker.md).
+ * busy, they poll on their own threads (journal/decisions/one-worker.md).
  */
 final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   /**

@@ -4,14 +4,15 @@ import java.util.List;
 
 /**
  * Flushes the state machines of a node one after the other, so that {@link LogCompactor} finds its
- * oldest segment flushed (journal/flush-rotation.md). Confined to the consensus scheduler.
+ * oldest segment flushed (journal/decisions/flush-rotation.md). Confined to the consensus
+ * scheduler.
  *
  * <p>A rotation ends after most of the log's limit, or after {@link #CHANGES_PER_ROTATION}.
  */
 public final class FlushRotation {
   /**
    * A crash leaves about half as many to replay. A replay takes time by the number of key changes,
-   * which no limit in bytes bounds (journal/node-failure.md).
+   * which no limit in bytes bounds (journal/decisions/node-failure.md).
    */
   public static final long CHANGES_PER_ROTATION = 1_200_000;
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the entries of freed segments that another replica still needs. They are regrouped into
  * blocks of one group, so memory holds one record per block, a catch-up reads large ranges, and a
  * restart reads only each file's table. Losing a file costs a snapshot and nothing else, so files
- * are never synced (journal/log-retention.md).
+ * are never synced (journal/decisions/log-retention.md).
  */
 final class LogArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogArchive.class);

@@ -10,7 +10,7 @@ import java.time.Duration;
  *     the entry index and how much a restart reads.
  * @param cacheBytes the memory for durable entries that a follower or state machine still needs
  * @param minSyncInterval under load, the least time between the starts of two syncs
- *     (journal/raft-and-log.md)
+ *     (journal/decisions/raft-and-log.md)
  */
 public record LogConfig(
     int segmentBytes, long maxLogBytes, long cacheBytes, Duration minSyncInterval) {

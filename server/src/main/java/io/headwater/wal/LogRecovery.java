@@ -103,7 +103,7 @@ final class LogRecovery {
 
   /**
    * A failed sync leaves pages in the cache that are marked clean but were never written, so
-   * another sync alone would not make them durable (journal/disk-rollback.md).
+   * another sync alone would not make them durable (journal/decisions/disk-rollback.md).
    */
   private void rewriteUnsyncedFrames(Disk.File file, byte[] data) {
     if (syncedOffset < endOffset) {

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * every group is empty and {@link Integrity#DAMAGED}, so that leaders refill it. The error may be
  * transient and affect a majority, so the segments stay unchanged until every group has recovered.
  * If a later start can read them, each group that is still empty gets its log back
- * (journal/bug-172-unreadable-log-segment.md).
+ * (journal/bugs/172-unreadable-log-segment.md).
  */
 final class SuspendedSegments {
   private static final Logger LOGGER = LoggerFactory.getLogger(SuspendedSegments.class);

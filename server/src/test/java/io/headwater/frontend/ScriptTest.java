@@ -210,7 +210,7 @@ class ScriptTest {
     assertThat(evaluateScript("return 1")).isEqualTo(":1");
   }
 
-  /** The inputs of Valkey's security fixes; see journal/bug-019-lua-security-fixes.md. */
+  /** The inputs of Valkey's security fixes; see journal/bugs/019-lua-security-fixes.md. */
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the leader reads a record to change it (journal/blind-followers.md). */
+/** Only the leader reads a record to change it (journal/decisions/blind-followers.md). */
 class BlindFollowerTest {
   private static final Key KEY = createKey("profile");
   private static final int VALUE_BYTES = 3000;

@@ -41,7 +41,8 @@ import org.HdrHistogram.Histogram;
  * default a 1/512 model with 250 million keys. Keys, sessions, memory and the sizes of levels and
  * files are divided alike, so the LSM tree has its real depth. Linux only. The argument is an empty
  * directory, or a copy of one that a run with {@code rounds=0} has loaded; options are system
- * properties (see the fields and {@link ScaleModelStore}). Results are in journal/store-cost.md.
+ * properties (see the fields and {@link ScaleModelStore}). Results are in
+ * journal/decisions/store-cost.md.
  */
 final class ScaleModelBenchmark {
   private static final int SCALE = ScaleModelStore.SCALE;

@@ -31,7 +31,7 @@ public final class LinkEmulator implements AutoCloseable {
 
   /**
    * Linux sizes a send buffer from the segment size. With loopback's 64 KiB segments, a node's
-   * socket holds 3.3 MiB of backlog instead of 1.3 MiB; see journal/link-emulator.md.
+   * socket holds 3.3 MiB of backlog instead of 1.3 MiB; see journal/decisions/link-emulator.md.
    */
   private static final int ETHERNET_SEGMENT_BYTES = 1460;
 

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Prints the emulator's accuracy as the table of journal/link-emulator.md. */
+/** Prints the emulator's accuracy as the table of journal/decisions/link-emulator.md. */
 final class EmulatorBenchmark {
   private static final int CONNECTION_COUNT = 6;
   private static final int PROBE_COUNT = 15;

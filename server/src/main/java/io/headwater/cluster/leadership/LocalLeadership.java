@@ -49,7 +49,7 @@ public final class LocalLeadership {
   /**
    * During a rebalance and for {@link #PACING_PERIOD} after it, optional transfers are spaced by
    * this time divided by the partition count. Few reads then wait at once, and a new JVM compiles
-   * the client path under a small share of the load (journal/membership.md).
+   * the client path under a small share of the load (journal/decisions/membership.md).
    */
   private static final Duration PACED_ROUND_DURATION = Duration.ofSeconds(30);
 
@@ -57,13 +57,13 @@ public final class LocalLeadership {
 
   /**
    * Under load, a restarted node gets its partitions back over this time, while it compiles the
-   * client path and fills its cache (journal/cpu-assignment.md).
+   * client path and fills its cache (journal/decisions/cpu-assignment.md).
    */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
 
   /**
    * Under load, a stopping, slow or busy node spreads its transfers over this time
-   * (journal/node-failure.md).
+   * (journal/decisions/node-failure.md).
    */
   private static final Duration HANDOVER_PERIOD = Duration.ofSeconds(1);
 

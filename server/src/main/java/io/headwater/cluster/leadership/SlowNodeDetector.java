@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Lowers the local node's leader weight while its delays far exceed its peers', and raises it in
  * steps afterwards. A <i>severe</i> delay sets it to 0. Any other counts only if the node's load
- * does not explain it, and sheds no more than the peers can take (journal/slow-nodes.md).
+ * does not explain it, and sheds no more than the peers can take (journal/decisions/slow-nodes.md).
  */
 final class SlowNodeDetector {
   static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans replicas by the sizes of their partitions once those differ, as large collections and hash
- * tags make them. Every node samples; the metadata leader plans (journal/load-balance.md).
+ * tags make them. Every node samples; the metadata leader plans
+ * (journal/decisions/load-balance.md).
  */
 final class SizeBalancer {
   /** Replicas move when a node stores this multiple of the mean. */

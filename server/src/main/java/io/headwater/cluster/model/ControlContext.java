@@ -26,7 +26,7 @@ public record ControlContext(
     SiteMarker siteMarker) {
   /**
    * How long a command waits for a site that answers to leave a transient state, such as an
-   * election, a stall or a change of the epoch (journal/transient-states.md).
+   * election, a stall or a change of the epoch (journal/decisions/transient-states.md).
    */
   public static final Duration TRANSIENT_STATE_TIMEOUT = Duration.ofSeconds(15);
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans around absent nodes. The <i>full plan</i> places replicas as if they were active, and the
  * plan differs from it only by their substitutes. So each returns to its former replicas, and the
- * number of distinct replica sets does not grow with every outage (journal/zones.md).
+ * number of distinct replica sets does not grow with every outage (journal/decisions/zones.md).
  */
 final class OutagePlanner {
   private final List<Member> members;

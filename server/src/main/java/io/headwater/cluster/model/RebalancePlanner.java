@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives a balanced placement from the current one by replacing single replicas. Among equally
  * useful replacements it takes the one that leaves the fewest distinct replica sets. A replica
- * counts by its partition's size relative to the mean, if sizes are given. journal/membership.md
- * compares the results with the lower bounds.
+ * counts by its partition's size relative to the mean, if sizes are given.
+ * journal/decisions/membership.md compares the results with the lower bounds.
  */
 final class RebalancePlanner {
   /** A node within this fraction of the mean replica count causes no move. */

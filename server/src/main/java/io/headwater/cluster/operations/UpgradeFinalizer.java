@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the source's {@code cluster_version} once every node of every site supports a higher one.
- * The sinks take it from the source's reports (journal/rolling-upgrades.md).
+ * The sinks take it from the source's reports (journal/decisions/rolling-upgrades.md).
  */
 public final class UpgradeFinalizer {
   /** The result; both versions are equal if no node supports a higher one. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the cause of a lag, the link's rates and the time to catch up from consecutive
- * observations of each remote site. journal/overload.md compares its forecasts with real runs.
+ * observations of each remote site. journal/decisions/overload.md compares its forecasts with real
+ * runs.
  */
 final class LagForecaster {
   static final long MAX_HEALTHY_LAG_MILLIS = 2000;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * A blocking pop on its connection's event loop. After a null reply it waits, reads whether one of
  * its keys exists, and then runs again. A write through this node starts that read at once.
  * Periodic reads find replicated or forwarded writes, and leader changes
- * (journal/client-commands.md).
+ * (journal/decisions/client-commands.md).
  */
 public final class BlockedCommand implements Connection.CloseListener {
   private static final long MIN_POLL_MILLIS = 10;

@@ -3,7 +3,7 @@ package io.headwater.frontend.connection;
 /**
  * Limits the unfinished requests of one event loop's connections. Partitions serve requests in
  * order of arrival, so this limit bounds how long deep pipelines delay other clients
- * (journal/client-overload.md). Requests beyond it stay in their sockets.
+ * (journal/decisions/client-overload.md). Requests beyond it stay in their sockets.
  *
  * <p>Below the limit any connection may add a request. At the limit, only one that holds less than
  * an equal share may, so a connection without unfinished requests never waits.

@@ -4,7 +4,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
  * Sizes the socket reads of one event loop. A connection with unparsed input retains the buffer of
- * its last read, so reads become small once many buffers are retained (journal/client-overload.md).
+ * its last read, so reads become small once many buffers are retained
+ * (journal/decisions/client-overload.md).
  */
 public final class InputAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
   public static final int LARGE_READ_BYTES = 64 << 10;

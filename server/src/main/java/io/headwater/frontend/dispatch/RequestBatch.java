@@ -109,7 +109,7 @@ public final class RequestBatch implements Operation, TaskBatch {
 
   /**
    * Returns the first occurrence of each of {@code keys}, in order. Only the keys that share a bit
-   * of a filter with another key enter a hash set (journal/bug-493-read-of-many-keys.md).
+   * of a filter with another key enter a hash set (journal/bugs/493-read-of-many-keys.md).
    */
   static List<Key> selectDistinctKeys(List<Key> keys) {
     int bitCount = Math.clamp((long) keys.size() * FILTER_BITS_PER_KEY, 1, Integer.MAX_VALUE);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions of this node's connections. Every publication goes to all nodes of the site, so
- * a subscription does not depend on leaders (journal/client-commands.md). Thread-safe.
+ * a subscription does not depend on leaders (journal/decisions/client-commands.md). Thread-safe.
  */
 public final class MessageBroker implements AutoCloseable {
   /** Messages of other nodes are dropped while this many bytes await their delivery. */

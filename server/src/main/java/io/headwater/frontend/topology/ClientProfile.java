@@ -3,7 +3,7 @@ package io.headwater.frontend.topology;
 import java.util.regex.Pattern;
 
 /**
- * Every behavior that depends on the client's library (journal/client-topology.md).
+ * Every behavior that depends on the client's library (journal/decisions/client-topology.md).
  *
  * @param followsShardLeaders whether the client subscribes to a shard channel again at its slot's
  *     new leader, and relies on the former one to end its subscription. Most clients would not

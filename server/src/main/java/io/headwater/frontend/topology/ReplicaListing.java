@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * Chooses the nodes that a client is shown for a slot range. In Redis Cluster a node has one role
  * and all its slots fail over together; libraries rely on that to different degrees
- * (journal/client-topology.md).
+ * (journal/decisions/client-topology.md).
  */
 public enum ReplicaListing {
   OWNER_ONLY,

@@ -17,8 +17,8 @@
  * </pre>
  *
  * <p>A model's state may depend only on values that the coder has returned, never on the arguments
- * that only the encoder has. The output is deterministic. journal/codec.md has the measurements
- * behind the design.
+ * that only the encoder has. The output is deterministic. journal/decisions/codec.md has the
+ * measurements behind the design.
  */
 @NullMarked
 package io.headwater.link.compression;

@@ -27,7 +27,7 @@ final class FramePump {
   /** The least time between frames that are not full. Larger frames compress better. */
   private static final long BATCH_NANOS = 60_000_000;
 
-  /** The same while a client waits for a queued packet (journal/forwarded-writes.md). */
+  /** The same while a client waits for a queued packet (journal/decisions/forwarded-writes.md). */
   private static final long FLUSH_BATCH_NANOS = 5_000_000;
 
   /** The link time of encoded frames above which no further frame is encoded. */

@@ -12,7 +12,7 @@ import java.util.List;
  * <p>After a cut all nodes dial at once. If their TLS handshakes saturate the link, all of them
  * time out. So a link has one active handshake with its preferred gateway and one with another, and
  * the period of the attempts grows with the site, and doubles while handshakes start but do not
- * finish (journal/scale.md).
+ * finish (journal/measurements/scale.md).
  */
 final class GatewayDialer {
   /** How often a node that uses a fallback gateway tries its preferred one. */

@@ -7,7 +7,8 @@ import java.util.OptionalLong;
 
 /**
  * The congestion window of one connection. It keeps the link's queue at a target delay, so that the
- * link is full at any capacity. journal/link-pacing.md has the measurements behind each rule.
+ * link is full at any capacity. journal/decisions/link-pacing.md has the measurements behind each
+ * rule.
  *
  * <ul>
  *   <li>Queueing delay is the one-way delay minus its recent minimum, so reverse traffic that
@@ -339,7 +340,8 @@ public final class DelayWindow {
   /**
    * Takes a step of the delay on an uncongested path as a new route, unless the delay then changes:
    * it falls after a stall, and rises after a loss of capacity. The window keeps its rate, because
-   * growing to a much longer round trip takes several of them (journal/bug-031-change-of-delay.md).
+   * growing to a much longer round trip takes several of them
+   * (journal/bugs/031-change-of-delay.md).
    */
   private void detectStep(SentChunk chunk, long delayNanos, long sampleNanos) {
     long increaseNanos = delayNanos - lastDelayNanos;

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * What a node's connections have measured, for a new one. After a cut, the farther sink connects
  * behind the queue of the nearer one, and would take that for its base delay
- * (journal/link-pacing.md). Runs on the I/O scheduler.
+ * (journal/decisions/link-pacing.md). Runs on the I/O scheduler.
  */
 public final class PathHistory {
   private static final long MIN_QUEUE_DELAY_NANOS = 30_000_000;

@@ -8,7 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * How much fullsync has left to send to one site, in partitions. A node or partition that is behind
  * the others gets more of the link, so that all finish together and none is left to fill the link
- * alone (journal/catch-up-tail.md). Methods run on the I/O scheduler, unless they say otherwise.
+ * alone (journal/decisions/catch-up-tail.md). Methods run on the I/O scheduler, unless they say
+ * otherwise.
  */
 public final class RepairBacklog {
   /** The lower bound leaves a node that has nearly finished enough for its stream. */

@@ -12,10 +12,10 @@ import java.util.Map;
  *
  * <ul>
  *   <li>Partitions get equal bytes per weight, so a full link makes all of them lag equally instead
- *       of starving those that poll last (journal/overload.md).
+ *       of starving those that poll last (journal/decisions/overload.md).
  *   <li>On a relay connection, the sinks of a partition get equal literal bytes. A session that
  *       trails another sends only references, so it has priority until it has caught up, and both
- *       stay within the {@link StatementCache} (journal/routing.md).
+ *       stay within the {@link StatementCache} (journal/decisions/routing.md).
  * </ul>
  */
 public final class SessionArbiter {

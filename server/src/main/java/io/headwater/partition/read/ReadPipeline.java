@@ -169,7 +169,7 @@ public final class ReadPipeline {
    * Runs {@code operations} on the leader. It knows what its unapplied entries change, so a read of
    * known keys needs only the confirmation that it still leads, and rarely waits for the
    * partition's scheduler. Keys without such a change are read meanwhile: on the caller's thread if
-   * they are cached (journal/read-path.md).
+   * they are cached (journal/decisions/read-path.md).
    */
   public void submitToLeader(PartitionLeader leader, List<? extends Operation> operations) {
     if (!replica.isServing() || restartGate.isClosed()) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds unpublished changes to a leader's entry. Such a change replaces the record in place, and
  * keeps the published state in an {@link UndoRow}, which reads return instead. Publishing a slot
- * group deletes its rows with one range delete, whatever their number (journal/exact-groups.md).
+ * group deletes its rows with one range delete, whatever their number
+ * (journal/decisions/exact-groups.md).
  *
  * <p>A group's first unpublished change and its publication must be applied before the opposite
  * transition is evaluated. A leader's reads then find every pending transition by comparing the

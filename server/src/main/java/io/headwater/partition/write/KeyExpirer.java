@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Deletes the expired keys of a source partition, and the pages of its deleted collections. Beyond
  * keeping up with the expiring records that clients write, a node has one batch of a backlog in
- * flight (journal/background-writes.md).
+ * flight (journal/decisions/background-writes.md).
  */
 final class KeyExpirer {
   private static final int BATCH_SIZE = 64;

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * While cache misses wait for the device, loads the keys of arriving commands on other threads, so
- * that the partition's thread does not wait (journal/write-back.md).
+ * that the partition's thread does not wait (journal/decisions/write-back.md).
  */
 public final class Prefetcher {
   /**

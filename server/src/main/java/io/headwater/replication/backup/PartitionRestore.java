@@ -26,8 +26,8 @@ import java.util.SortedMap;
 /**
  * Loads a backup into an empty partition through its log, so all replicas get it at the same index.
  * While it loads, the partition has no history, serves nothing, and ignores other sites and the
- * site's epoch. Afterwards it is a learner at the backup's position. journal/backup.md has the
- * reasons.
+ * site's epoch. Afterwards it is a learner at the backup's position. journal/decisions/backup.md
+ * has the reasons.
  */
 public final class PartitionRestore {
   private final LeaderContext context;

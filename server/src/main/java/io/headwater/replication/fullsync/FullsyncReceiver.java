@@ -39,7 +39,7 @@ public final class FullsyncReceiver {
     }
   }
 
-  /** What a repair is charged to the background rate limit (journal/catch-up-tail.md). */
+  /** What a repair is charged to the background rate limit (journal/decisions/catch-up-tail.md). */
   private static final long THROTTLED_BYTES_PER_REPAIR = 1536;
 
   private final LeaderContext context;

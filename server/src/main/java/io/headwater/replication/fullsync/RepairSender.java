@@ -61,20 +61,21 @@ final class RepairSender {
   /**
    * If the link sends faster than it reads, a session reads this many chunks at once. With one,
    * each wait for the disk or for another thread would add to its time
-   * (journal/repair-pipeline.md).
+   * (journal/decisions/repair-pipeline.md).
    */
   private static final int MAX_LOADING_CHUNKS = 4;
 
   /**
    * A sink's record gives a smaller delta than its signatures, and travels in the idle direction.
    * Its replies may take this share of the repairs' bytes; a full reverse link would delay
-   * acknowledgements and slow the repairs (journal/repair-bases.md).
+   * acknowledgements and slow the repairs (journal/decisions/repair-bases.md).
    */
   private static final double REPLY_SHARE = 0.5;
 
   /**
    * Records are compressed on disk, and the second sink's reads are cached. Charged in full, the
-   * minimum background rate could not fill a node's share of the link (journal/repair-reads.md).
+   * minimum background rate could not fill a node's share of the link
+   * (journal/decisions/repair-reads.md).
    */
   private static final int RECORD_BYTES_PER_THROTTLED_BYTE = 3;
 

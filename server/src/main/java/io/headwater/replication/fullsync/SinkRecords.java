@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * At the source, reconstructs the records that a sink holds for one chunk. Each is a record that a
  * sink has sent, a sink's patch applied to the source's base record, or a record of the retained
- * snapshot (journal/repair-bases.md).
+ * snapshot (journal/decisions/repair-bases.md).
  */
 final class SinkRecords {
   /** The bases of larger records are read one at a time. */

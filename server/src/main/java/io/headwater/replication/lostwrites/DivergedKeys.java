@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which of the keys that a repair replaces are lost writes, and lists them. A former
  * source, a sink that was ahead, a rival and a re-added site all take this path
- * (journal/divergence.md).
+ * (journal/decisions/divergence.md).
  */
 public record DivergedKeys(LeaderContext context) implements DivergenceHook {
   @Override

@@ -2,8 +2,8 @@ package io.headwater.replication.state;
 
 /**
  * The link bytes that a sink's node may spend on sending records as delta bases. Its sessions share
- * them, because one that trails the other sink's session needs none (journal/repair-bases.md).
- * Thread-safe.
+ * them, because one that trails the other sink's session needs none
+ * (journal/decisions/repair-bases.md). Thread-safe.
  */
 public final class ReplyCredit {
   /**

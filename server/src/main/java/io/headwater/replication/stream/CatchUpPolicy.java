@@ -10,8 +10,8 @@ import io.headwater.replication.state.LeaderContext;
 
 /**
  * Chooses how a backlog that the queue still holds is sent: replayed change by change, or skipped
- * and repaired with one statement per key. journal/catch-up.md has the measurements behind the
- * thresholds.
+ * and repaired with one statement per key. journal/decisions/catch-up.md has the measurements
+ * behind the thresholds.
  */
 public final class CatchUpPolicy {
   /** A shorter backlog is replayed within about a second, and replay keeps transactions atomic. */

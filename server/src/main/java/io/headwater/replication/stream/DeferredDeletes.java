@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deletes that a session has received for slot groups with a gap, and writes with their
  * publication. An earlier delete would have to read its record and copy it into an undo row
- * (journal/exact-groups.md). They are not durable: like any missed change, a dropped one is listed
- * by the next session, or found by a hash comparison.
+ * (journal/decisions/exact-groups.md). They are not durable: like any missed change, a dropped one
+ * is listed by the next session, or found by a hash comparison.
  */
 public final class DeferredDeletes {
   /** Bounds the time for which a publication occupies the partition's thread. */

@@ -29,7 +29,7 @@ public final class QueueBuffer {
 
   /**
    * Encoding a change costs a third of the CPU time that a sink needs to apply it, which the size
-   * of its row does not reflect (journal/catch-up-control.md).
+   * of its row does not reflect (journal/decisions/catch-up-control.md).
    */
   private static final long THROTTLED_BYTES_PER_CHANGE = 192;
 

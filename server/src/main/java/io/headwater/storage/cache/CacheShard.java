@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One lock's share of the {@link RecordCache}. Once it is nearly full, it compresses the records
- * that are not among its hottest (journal/compressed-cache.md). Compression and decompression run
- * outside the lock.
+ * that are not among its hottest (journal/decisions/compressed-cache.md). Compression and
+ * decompression run outside the lock.
  */
 public final class CacheShard {
   private static final byte[] NO_BYTES = {};

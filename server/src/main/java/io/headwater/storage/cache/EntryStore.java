@@ -11,9 +11,9 @@ import java.lang.foreign.MemorySegment;
 /**
  * The memory of one {@link CacheShard}, with S3-FIFO eviction. A new entry starts in a small
  * probation ring, and moves to the main ring if it is used again there or soon after its eviction.
- * So keys that are used once displace little (journal/record-cache-eviction.md). Contents that
- * still fit their entry are overwritten in place, so steady writes to a working set evict nothing.
- * Not thread-safe.
+ * So keys that are used once displace little (journal/decisions/record-cache-eviction.md). Contents
+ * that still fit their entry are overwritten in place, so steady writes to a working set evict
+ * nothing. Not thread-safe.
  *
  * <pre>
  * 8 bytes  index key

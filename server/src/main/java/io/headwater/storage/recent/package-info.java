@@ -1,6 +1,7 @@
 /**
  * The index of recent changes: the keys that a replica has changed after a position, by slot group
- * (journal/recent-changes.md). Every replica builds its own, so the log carries nothing for it.
+ * (journal/decisions/recent-changes.md). Every replica builds its own, so the log carries nothing
+ * for it.
  *
  * <p>Changes collect in a {@link io.headwater.storage.recent.ChangedKeyLog}, which a checkpoint
  * turns into chunks. Each chunk links to the previous one of its slot group, and the {@link

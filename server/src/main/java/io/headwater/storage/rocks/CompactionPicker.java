@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * Chooses the compactions of a tiered family as a pure function of its live files, so a restart
- * needs no state (journal/tiered-compaction.md).
+ * needs no state (journal/decisions/tiered-compaction.md).
  *
  * <p>Level 0 is a stack of sorted runs, one file each. When it is large enough, its oldest files
  * move to the level above all others, where RocksDB writes a separate file per slot group. So each

@@ -3,7 +3,7 @@ package io.headwater.storage.rocks;
 import java.util.SplittableRandom;
 
 /**
- * The thresholds of one family's {@link CompactionPicker} (journal/tiered-compaction.md).
+ * The thresholds of one family's {@link CompactionPicker} (journal/decisions/tiered-compaction.md).
  *
  * @param level0RunLimit the number of files in level 0 that starts a merge there
  * @param groupRunLimit the number of a slot group's runs below level 0 that starts a merge

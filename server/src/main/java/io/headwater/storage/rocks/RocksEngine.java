@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After any failed write, flush or compaction, reads continue in the failed database and writes
  * wait. The engine repeatedly tries to open a copy of its durable files and to replay the {@link
- * RocksRedoLog} there, so recovery does not depend on the kind of error (journal/storage-unit.md).
+ * RocksRedoLog} there, so recovery does not depend on the kind of error
+ * (journal/decisions/storage-unit.md).
  */
 final class RocksEngine implements Engine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksEngine.class);

@@ -31,9 +31,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Migrates every database of an earlier format before a store opens (journal/store-format-3.md). A
- * database of format 2 is rewritten in a temporary directory, whose durable rename commits it, and
- * is then deleted. So a crash repeats only the running rewrites.
+ * Migrates every database of an earlier format before a store opens
+ * (journal/decisions/store-format-3.md). A database of format 2 is rewritten in a temporary
+ * directory, whose durable rename commits it, and is then deleted. So a crash repeats only the
+ * running rewrites.
  */
 final class RocksMigration {
   /** Lets a test take the image of a crash, and set the free space. */

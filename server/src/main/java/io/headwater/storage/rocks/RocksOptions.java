@@ -35,8 +35,9 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /**
  * RocksDB's settings, and the native objects that a node's databases share. The measurements that
- * chose them are in journal/storage-layout.md, journal/write-back.md, journal/storage-unit.md,
- * journal/tiered-compaction.md and journal/store-cost.md.
+ * chose them are in journal/decisions/storage-layout.md, journal/decisions/write-back.md,
+ * journal/decisions/storage-unit.md, journal/decisions/tiered-compaction.md and
+ * journal/decisions/store-cost.md.
  */
 final class RocksOptions implements AutoCloseable {
   /** Lets a benchmark or a test depart from the settings. */
@@ -83,8 +84,8 @@ final class RocksOptions implements AutoCloseable {
       implements AutoCloseable {
     /**
      * Makes a large database delete files gradually, which costs it a thread. Discarding their
-     * blocks at once delays the Raft log's syncs (journal/cpu-assignment.md). Compactions free
-     * about as much as they write, so the rate stays above that of {@link RocksWriteRate}.
+     * blocks at once delays the Raft log's syncs (journal/decisions/cpu-assignment.md). Compactions
+     * free about as much as they write, so the rate stays above that of {@link RocksWriteRate}.
      */
     void updateDeletionRate() {
       if (fileManager.getTotalSize() > GRADUAL_DELETION_MIN_BYTES) {
@@ -256,7 +257,7 @@ final class RocksOptions implements AutoCloseable {
 
   /**
    * A lookup probes the runs in order. If level 0 of both tiered families exceeded the table cache,
-   * it would reopen each file (journal/storage-unit.md).
+   * it would reopen each file (journal/decisions/storage-unit.md).
    */
   private int computeOpenRunLimit() {
     return maxOpenFiles < 0 ? Integer.MAX_VALUE : (maxOpenFiles - RESERVED_OPEN_FILES) / 2;

@@ -6,7 +6,7 @@ import org.rocksdb.RateLimiter;
 /**
  * Limits the write rate of flushes and compactions. A short burst gets a low rate, so that it does
  * not delay the Raft log's syncs, and lasting demand raises the rate within seconds. RocksDB's own
- * auto-tuning stayed at its minimum while writes stalled (journal/write-back.md).
+ * auto-tuning stayed at its minimum while writes stalled (journal/decisions/write-back.md).
  */
 final class RocksWriteRate {
   static final long MIN_BYTES_PER_SECOND = 32L << 20;

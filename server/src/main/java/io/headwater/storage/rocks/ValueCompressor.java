@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * Compresses each medium-sized value of {@link Family#RECORDS} by itself, once. Compactions then
- * only copy it, and a read decompresses none of its neighbors (journal/store-cost.md). Other values
- * are left to RocksDB's compression of blocks. Thread-safe.
+ * only copy it, and a read decompresses none of its neighbors (journal/decisions/store-cost.md).
+ * Other values are left to RocksDB's compression of blocks. Thread-safe.
  *
  * <p>A stored value that starts with zstd's magic number is one frame. Any other is the value,
  * after {@link #ESCAPE_PREFIX} if that starts with either of the two.

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Slows a partition's commits while its compactions are behind. The rate falls with the backlog and
  * never reaches zero. RocksDB's own delay would apply to a whole checkpoint, for which a commit can
- * wait (journal/bug-511-compaction-stops-writes.md).
+ * wait (journal/bugs/511-compaction-stops-writes.md).
  */
 final class WriteThrottle {
   /** The rate at a {@link CompactionBacklog#pressure} of 1. */

@@ -225,7 +225,7 @@ final class DiskFaults {
   /**
    * Returns whether rebooting {@code node} with an older copy could erase the only evidence of a
    * lost majority. All disks would then equal those of a run that lost nothing
-   * (journal/disk-rollback.md).
+   * (journal/decisions/disk-rollback.md).
    */
   private boolean holdsOnlyEvidenceOfLoss(SiteNode node) {
     return emptiedNodes.contains(node)

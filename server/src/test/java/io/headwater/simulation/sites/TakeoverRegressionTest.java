@@ -11,7 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One script for each bug that the simulation has found; journal/simulation.md explains them. */
+/**
+ * One script for each bug that the simulation has found; journal/decisions/simulation.md explains
+ * them.
+ */
 final class TakeoverRegressionTest {
   @Test
   void datesAnUnreachableSinkOnThePromotedSitesClock() {

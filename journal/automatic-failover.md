@@ -1,45 +1,0 @@
-# Automatic failover
-
-## The problem
-
-A lost source stopped all writes until an operator ran `promote`. Promoting after a timeout alone makes two writers in every long cut.
-[The architecture](../docs/architecture.md#automatic-failover) has the rules. Options were compared by reasoning unless a number is given.
-
-## Where the lease is enforced
-
-The first design let a voter refuse promises for 7.5 s after a grant. But a site also promises by gossip, by a partition's handshake and by force,
-and each path would have needed the check. Instead the *successor* needs a lease too, and a site grants to one holder at a time.
-Safety then does not depend on the promotion at all, and `model/lease.pml` lets any majority promote any site at any moment.
-
-| Question | Rejected | Chosen |
-|---|---|---|
-| Who remembers a grant | The metadata leader, in memory. Each change of leader then costs a wait of 7.5 s, and a deposed leader keeps granting. | The metadata stores the holder, and a grant is a linearizable read. A renewal writes nothing. |
-| When the wait starts | At the promise. It would follow the timeout: 17.5 s. | After half a lease of silence, the vote is suspended. The source's next request undoes that. |
-| A switchover | A release message from the source, which can be lost or overtake a renewal | The candidate's answers prove which sites are fenced, and its requests carry that. |
-| Many source nodes | Each asks every site: 80 reads of the metadata per second at 40 nodes | Each asks the coordinator, whose next round serves all of them. |
-| Learners | No vote. One cut would then stop writes during a refill. | A site without a stored vote waits 7.5 s, and then votes. |
-| A source that sends but hears nothing | Its requests would keep the sinks from taking over, and it would have no lease. | A request says whether the recipient's last reply is recent. |
-| A source that streams without a lease | The voter's usual refusal, "it still receives the stream", would block the failover. | An automatic candidacy yields only to a vote that has not expired. |
-| The mode | Each node's configuration. Sinks with `automatic` beside a source with `manual` make two writers. | The source stores it with the members, and changes it in two steps. |
-| `failover_max_lag` | The lag now, which forbids a late failover that loses nothing. The lag at the site's own last contact, which ignores leases from the other sink. | The lag now, less the shortest silence in the agreeing majority |
-
-Witness sites, which would vote without data, are not built. A deployment needs three full sites.
-
-## Results
-
-Without any one of its seven rules, Spin finds two writers. `RemovedRuleTest` removes two of them from the server.
-
-Reading found one fault that 150 seeds had not: a large value on a slow link delays the lease requests behind it, and the sinks replaced a healthy source.
-A site now abstains while the source's data occupies its link. The source still refuses writes meanwhile; only a second connection would avoid that.
-With all rules, it finds no violation in 33 million states (two promotions, three rounds) and 29 million (two rounds and a lost disk). Three promotions exceeded its memory.
-
-`check --set replication.failover=automatic`, with nine nodes and the default timeout of 10 s, measured the time from the cut to `/readyz?role=source`:
-
-| Host | Failovers, s | Other checks |
-|---|---|---|
-| 8 reserved CPUs, with forwarding | 11.5; 11.1; 11.2 | No violation |
-| 20 CPUs at a load of 100 to 180 | **15.6**; 12.7; 11.5 | No violation |
-
-An independent test with five sites found that concurrent candidacies can all withdraw, and leave the sites with different promises, whose ballots never formed a majority.
-Each promise also restarted the silence, so the outage counted toward `failover_max_lag`. Both now refer to the last epoch that is not withdrawn.
-The simulation did not reproduce that race in twelve timings, so no test is known to fail without this change.

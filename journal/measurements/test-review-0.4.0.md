@@ -1,0 +1,67 @@
+# Review of the tests that 0.4.0 changed or deleted
+
+An engineer who wrote none of the changes compared the tests and checkers with those of 0.3.0. The question was whether each promise is checked as strictly as before.
+The method was a list of all removed test methods, and the diffs of the checkers and of the takeover, restore and lost-write tests. For the client port, link, storage and log, only hunks that removed an assertion or a limit were read.
+
+## Weaker than before, and corrected
+
+| Change | Effect | Correction |
+|---|---|---|
+| `LossWindowTest.windowCoversARivalThatWasWipedAndRefilled` was deleted. | It hid the return of bug 1. A member was promoted by force, acknowledged a write and came back empty. The report then said `lossless` and named no site. | Such a site stays in `unanswered_sites`. `ReturningSiteTest.rivalThatReturnsWithoutItsDisksStaysUnanswered` failed before that. |
+| `LossWithinReportedWindow` never required a window for an epoch without a majority. | It hid a race: 0.2 s after the rival had answered, the report had neither its window nor its name (seed 100000241). | The checker requires the window once an intact member has answered. A site stays listed until it has caught up. |
+| `NoSilentLoss` excused any delete without a tombstone in a run with `--force`. | A site's own unreplicated delete no longer had to be listed. | It is required again. |
+| Tests of adoption were deleted together with scenarios that check promises. | Nothing checked that `apply` at a returning sink keeps a write of equal bytes, an empty `SUNIONSTORE`, or a removal before a further change of source. The same held for `WAIT` after a write that changed nothing, a rival's `FLUSHALL`, the reset of a former source, an open window at a site that joins later, and bug 217. | `ReturningSiteTest`. These cases passed at once, and were not seen failing. |
+| `SourceDrainTest.switchoverAfterASilentCutIsCancelled` allowed 4 s instead of 3 s. | The limit bounded the pause of writes. | The test now requires that a write succeeds meanwhile. |
+| The expected failure of bug 362 was deleted. | The warning that replaces it had no test. | It has one. |
+
+## Weaker than before, by design
+
+| Change | Why it is accepted |
+|---|---|
+| A missing member no longer widens `loss_window` or keeps `source_fenced` false. | `unanswered_sites` names it. A script that reads only `loss_window` misses the writes of such a rival until that site returns. `check` treats no window as final while the list has a site. |
+| A restore continues a former source's lost writes in groups of which no later state survives. | The tests assert the exact state, and no transaction is split. |
+| A forced promotion replaces a source that still streams, and a sink's lead is quarantined instead of merged. | The tests require `DIVERGED` and the listed write, and that the unforced command is refused. |
+| `sink reset --force` lists nothing at a former source. A recreated source does not list the delete of an absent key. | The unforced reset is refused, and that delete changed no record. |
+| `SingleWritableSite` and `Convergence` let the operator run commands. | Each needs an event that explains it. |
+| The simulation empties a site beside other empty sites only if a member that was never removed or added has the data. | Otherwise the last member's data could be lost. The condition is wider than necessary: it also excludes a site that was added again. |
+| Promise 3 is not checked for an emptied site after a rollback of a source's disks, or after it has followed a removed source. | Rows 7a and 7b of the exemptions: no remaining disk records what it has served. |
+| `FullsyncProgressTest` expects 3 keys sent instead of 2. | A ratification discards an unpublished repair. This is a cost, not a promise. |
+
+## Stricter than before
+
+`ExactGroups` compares every replica's records with a state of the source, and the checkers of promise 3 compare by ancestry instead of by version.
+The exemptions for reported conflicts are gone; [the remaining ones](../decisions/checker-exemptions.md) have proofs. No existing fixture was changed.
+
+## Former expected failures and known-issue scripts
+
+| Bugs | Now |
+|---|---|
+| 4, 7, 13, 27, 115, 172, 216, 217, 273, 304, 305, 320, 331, 350, 363, 370, 371, 424, 430, 431, 442, 451, 453, 454, 455, 484, 485, 486, 10 | Passing tests. Where the promotion was forced, they expect a refusal of the key or site instead of its value. 370 needs `promote --force`. |
+| 43, 155, 362, 440 | Limits with a proof, and a passing test of the stated behavior |
+| 5, 8, 9, 12, 17, 85, 228 | Limits with a proof, which keep their expected failure |
+| 369, 360 | The evidence rows and the time of agreement are deleted. `EarlierStateTest` checks that an upgraded sink keeps the time of its last mark; no scenario promotes such a sink after a `sink add`. |
+| 25, 31, 132, 208, 209 | Still known issues |
+
+## Second review: `e9821a99` to `df6e8320`
+
+The range changes 93 existing test files, renames one and deletes one (2,027 lines added, 695 removed). No fixture changed.
+A model that wrote none of the changes read every hunk. It ran two tests, and no seeds. It found no change that hides a known loss, and had six objections.
+
+| Objection | Result |
+|---|---|
+| The commits that corrected nine false alarms left [the exemptions](../decisions/checker-exemptions.md) without their proofs. | Added. |
+| `LagNeverUnderstated` exempted an intact sink after a rollback of its last source, even if the sink had promised the epoch before that. | Narrowed to a promise after the rollback. It records only the sink's last promise. |
+| `NoSilentLoss` accepts a listed write that is not lost if it precedes the rollback of its source. The stated reason covered only writes after the copy of the disks. | Kept, with the proof of row 13a: stored confirmations can trail the stored writes. |
+| `SourceDrainTest.sinkThatIsFarBehindAReachableSourceNeedsForce` allowed 16 s instead of 4 s, and `AvailableSource` exempts a running `promote`. Neither would have noticed writes that stop during that wait. | The test checks `acceptingWrites` every 0.1 s. The server passed at once. |
+| `RecoveryRunbook` accepted a `sink reset` after a reset and a loss of disks in either order. | The loss must follow the reset. |
+| A test of `WAIT` in `ForwardedWritesTest` no longer reached its case, because an unreachable added sink does not become a member, even with `--force`. | Renamed. Only `ForwardingTest`, with a mock source, covers a member that is added after a confirmation. |
+
+These changes are weaker than before, and accepted:
+
+| Change | Why |
+|---|---|
+| `CatchUpScenario` and `FullsyncCostTest` look for a live write in the sink's store, instead of reading it as a client. | During a fullsync, reads see a slot group only after its repair. The changelog says so. Their limits of 1 and 2 s no longer bound what a client sees. |
+| Seven restore scenarios run `sink reset` before they converge. | They assert that `status` asks for it, and keep their assertions of values. |
+| A slot group is merged at 30 to 70% of overwritten data, instead of a database at 30 to 50%. | The configuration page states the range. |
+| The rate limiter's slow latencies are 7 and 50 ms, instead of 5 to 6 and 40 ms. | The threshold changed for idle resources. A new test covers 5 ms with and without saturation. |
+| `LongHistoryTest` measures 600 writes instead of 50, and `LargeOperationTest` first runs 1 s of simulated time. | Both remove work of the setup from a measurement. Their limits are unchanged. |
