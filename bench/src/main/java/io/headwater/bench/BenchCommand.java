@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final String RECORDING_FILE = "recording.json";
 
   @Spec private CommandSpec spec;
   @Mixin private PlanOptions planOptions;
@@ -81,7 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     Files.createDirectories(output);
-    recording.writeFile(output.resolve("recording.json"));
+    recording.writeFile(output.resolve(RECORDING_FILE));
     BenchmarkReport report = BenchmarkReport.computeReport(recording);
     String reportJson = RunRecording.formatJson(report);
     Files.writeString(output.resolve("report.json"), reportJson + "\n");
@@ -141,7 +142,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       return remoteOptions.preload == RemoteOptions.Preload.ONLY
           ? null
-          : run.executeRun(remoteOptions.startTime);
+          : run.executeRun(remoteOptions.startTime, output.resolve(RECORDING_FILE));
     }
   }
 

@@ -14,10 +14,13 @@ import io.headwater.bench.recording.LoadRecording;
 import io.headwater.bench.recording.RunRecording;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +66,24 @@ final class BenchmarkRun {
 
   /** Returns a file name that differs between plans whose preloads differ. */
   String formatDataName() {
-    return "keys%d+%d-%s-seed%d"
+    return "keys%d+%d-%s-seed%d-ranges%d"
         .formatted(
             plan.countWorkloadKeys(),
             plan.fillerKeyCount(),
             plan.workload().valueFormat(),
-            plan.workload().seed())
+            plan.workload().seed(),
+            plan.load().slotRangeCount())
         .toLowerCase(Locale.ROOT);
   }
 
-  /** {@code startTime} is that of the warm-up; null starts it now. The sites hold the preload. */
-  RunRecording executeRun(@Nullable Instant startTime) throws IOException, InterruptedException {
+  /**
+   * Runs the load and the comparison on sites that hold the preload.
+   *
+   * @param startTime that of the warm-up; null starts it now
+   * @param recordingFile receives the load's recording before the comparison, which can fail
+   */
+  RunRecording executeRun(@Nullable Instant startTime, @Nullable Path recordingFile)
+      throws IOException, InterruptedException {
     limitHeapGrowth();
     SourceAdmin admin = sites.createSourceAdmin();
     try (var generator = new LoadGenerator(plan, processIndex, sites.getAddresses())) {
@@ -96,23 +106,36 @@ final class BenchmarkRun {
         echoLatencies = echoProbe.finishProbe();
       }
       generator.stopLoad();
-      var load =
-          LoadRecording.createEmpty(
-              sites.getAddresses().stream().map(SiteAddresses::name).toList());
-      RunRecording.Comparison comparison = compareSites(generator, load.mismatches());
-      load.mergeFrom(generator.copyRecording());
-      return new RunRecording(
-          RunRecording.FORMAT_VERSION,
-          plan,
-          List.of(processIndex),
-          clock.toInstant(0).toEpochMilli(),
-          timeline,
-          load,
-          echoLatencies,
-          comparison,
-          monitor.copyResources(),
-          monitor.copyStatuses());
+      BiFunction<LoadRecording, RunRecording.Comparison, RunRecording> createRecording =
+          (load, comparison) -> {
+            load.mergeFrom(generator.copyRecording());
+            return new RunRecording(
+                RunRecording.FORMAT_VERSION,
+                plan,
+                List.of(processIndex),
+                clock.toInstant(0).toEpochMilli(),
+                timeline,
+                load,
+                echoLatencies,
+                comparison,
+                monitor.copyResources(),
+                monitor.copyStatuses());
+          };
+      if (recordingFile != null) {
+        LoadRecording load = createEmptyLoad();
+        load.mismatches().recordError("the final comparison has not finished");
+        createRecording
+            .apply(load, new RunRecording.Comparison(0, 0, Map.of()))
+            .writeFile(recordingFile);
+      }
+      LoadRecording load = createEmptyLoad();
+      return createRecording.apply(load, compareSites(generator, load.mismatches()));
     }
+  }
+
+  private LoadRecording createEmptyLoad() {
+    return LoadRecording.createEmpty(
+        sites.getAddresses().stream().map(SiteAddresses::name).toList());
   }
 
   void executePreload() throws IOException, InterruptedException {

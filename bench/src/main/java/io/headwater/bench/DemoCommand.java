@@ -62,7 +62,7 @@ public final class DemoCommand implements Callable<Integer> {
       var run = new BenchmarkRun(plan, 0, sites, PROGRESS_INTERVAL, this::printLine);
       sites.startSites(run.formatDataName(), false, run::executePreload);
       printLine("Dashboard: http://" + sites.getSourceAdminAddresses().getFirst() + "/");
-      recording = run.executeRun(null);
+      recording = run.executeRun(null, null);
     } catch (InterruptedException _) {
       printLine("Interrupted; the sites are stopped and their data is deleted");
       return ExitCode.SOFTWARE;

@@ -14,6 +14,7 @@ import io.headwater.bench.recording.RunRecording.SearchStep;
 import io.headwater.bench.recording.RunRecording.Timeline;
 import io.headwater.bench.report.SearchStepEvaluator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -132,7 +133,9 @@ final class LoadScenario {
         schedule.steadySeconds() + schedule.cutSeconds() + schedule.catchUpTimeoutSeconds();
     if (waitUntilCurrent(heal, schedule.settleSeconds(), deadline)) {
       output.accept("The sinks have been current for %.0f s".formatted(schedule.settleSeconds()));
-      measureFullsync();
+      if (plan.load().slotRangeCount() == 1 || waitForAllSlots(deadline)) {
+        measureFullsync();
+      }
     } else {
       output.accept("The sinks did not catch up within --catch-up-timeout");
     }
@@ -143,6 +146,15 @@ final class LoadScenario {
     do {
       finishLatencyWindow();
     } while (!isCurrent(heal, schedule.settleSeconds()) && clock.getSeconds() < deadline);
+  }
+
+  /** With slot ranges, the lag that this process measures covers only a part of the slots. */
+  private boolean waitForAllSlots(double deadlineSeconds) throws InterruptedException {
+    return admin.hasAddresses()
+        && admin.waitForSinks(
+            plan.cluster().siteCount() - 1,
+            Duration.ofSeconds((long) (deadlineSeconds - clock.getSeconds())),
+            output);
   }
 
   private void runSearch() throws InterruptedException {

@@ -4,6 +4,7 @@ import static io.headwater.bench.Profile.PEAK_CUT_SECONDS;
 import static io.headwater.bench.recording.BenchmarkPlan.PEAK_WRITES_PER_SECOND;
 import static java.util.Objects.requireNonNullElse;
 
+import io.headwater.bench.load.SlotRanges;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.BenchmarkPlan.Fault;
 import io.headwater.bench.recording.BenchmarkPlan.Mode;
@@ -107,6 +108,12 @@ final class PlanOptions {
       paramLabel = "PERCENT",
       description = "Share of all reads and writes that go to one key.")
   int hotKeyPercent;
+
+  @Option(
+      names = "--slot-ranges",
+      paramLabel = "N",
+      description = "Keeps each generator thread's keys in one of N slot ranges, to save packets.")
+  int slotRangeCount = 1;
 
   @Option(names = "--threads", paramLabel = "N", description = "Generator threads per process.")
   @Nullable Integer threadCount;
@@ -244,8 +251,21 @@ final class PlanOptions {
     // A key belongs to one generator thread.
     requireRange(
         "--hot-key (at most one thread's share)", hotKeyPercent, 0, 100 / (threads * processCount));
+    requireRange("--slot-ranges", slotRangeCount, 1, SlotRanges.MAX_RANGE_COUNT);
+    if (Integer.bitCount(slotRangeCount) != 1 || threads * processCount % slotRangeCount != 0) {
+      throw new IllegalArgumentException(
+          "--slot-ranges is %d; expected a power of two that divides the %d generator threads"
+              .formatted(slotRangeCount, threads * processCount));
+    }
     return new BenchmarkPlan.Load(
-        writes, reads, replicaReads, sharedConnections, hotKeyPercent, threads, processCount);
+        writes,
+        reads,
+        replicaReads,
+        sharedConnections,
+        hotKeyPercent,
+        slotRangeCount,
+        threads,
+        processCount);
   }
 
   private BenchmarkPlan.Schedule createSchedule() {

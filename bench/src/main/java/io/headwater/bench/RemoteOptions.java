@@ -85,6 +85,12 @@ final class RemoteOptions {
       description = "first; only, to stop after it; or skip, if the sites hold its unchanged keys.")
   Preload preload = Preload.FIRST;
 
+  @Option(
+      names = "--other-keys",
+      paramLabel = "N",
+      description = "With several processes: the constant number of keys of other programs.")
+  long otherKeyCount;
+
   /** Throws {@link IllegalArgumentException} if these options cannot carry out {@code plan}. */
   void validateOptions(BenchmarkPlan plan) {
     int processCount = plan.load().processCount();

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -48,6 +49,13 @@ final class RemoteSites implements Sites {
   @Override
   public @Nullable Credentials getAdminCredentials() {
     return adminCredentials;
+  }
+
+  @Override
+  public Map<String, Long> countKeys() throws IOException {
+    Map<String, Long> keyCounts = Sites.super.countKeys();
+    keyCounts.replaceAll((_, count) -> count - options.otherKeyCount);
+    return keyCounts;
   }
 
   @Override

@@ -97,6 +97,8 @@ class PlanOptionsTest {
     "--sites=1,--sites is 1",
     "--fault=kill,--fault requires --mode steady",
     "--hot-key=30 --threads=4,--hot-key",
+    "--slot-ranges=3 --threads=6,--slot-ranges is 3",
+    "--slot-ranges=4 --threads=6,divides the 6 generator threads",
     "--link-mbps=-1,--link-mbps",
     "--mode=search --processes=2,--processes is 2"
   })

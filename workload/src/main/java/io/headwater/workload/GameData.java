@@ -18,6 +18,13 @@ import java.util.SplittableRandom;
  * of the version. A key is a prefix followed by 16 hexadecimal digits.
  */
 public final class GameData {
+  /** Changes the key of the player or match {@code id}. Distinct keys must stay distinct. */
+  public interface KeyMapper {
+    KeyMapper IDENTITY = (key, _) -> key;
+
+    byte[] mapKey(byte[] key, long id);
+  }
+
   private static final byte[] PROFILE_PREFIX = OutputBuffer.encodeAscii("profile:");
   private static final byte[] INVENTORY_PREFIX = OutputBuffer.encodeAscii("inventory:");
   private static final byte[] MATCH_PREFIX = OutputBuffer.encodeAscii("match:");
@@ -33,25 +40,31 @@ public final class GameData {
 
   private final long seedHash;
   private final ValueFormat format;
+  private final KeyMapper keyMapper;
   private final DocumentWriter writer;
   private final OutputBuffer nameBuffer = new OutputBuffer();
 
   public GameData(long seed, ValueFormat format) {
+    this(seed, format, KeyMapper.IDENTITY);
+  }
+
+  public GameData(long seed, ValueFormat format, KeyMapper keyMapper) {
+    this.keyMapper = keyMapper;
     seedHash = mixBits(seed + 0x1234567L);
     this.format = format;
     writer = format.createWriter();
   }
 
   public byte[] buildProfileKey(long player) {
-    return buildKey(PROFILE_PREFIX, computePlayerHash(seedHash, player));
+    return buildKey(PROFILE_PREFIX, player, computePlayerHash(seedHash, player));
   }
 
   public byte[] buildInventoryKey(long player) {
-    return buildKey(INVENTORY_PREFIX, computePlayerHash(seedHash, player));
+    return buildKey(INVENTORY_PREFIX, player, computePlayerHash(seedHash, player));
   }
 
   public byte[] buildMatchKey(long match) {
-    return buildKey(MATCH_PREFIX, computeMatchHash(seedHash, match));
+    return buildKey(MATCH_PREFIX, match, computeMatchHash(seedHash, match));
   }
 
   /** Returns a profile, which differs from its previous version in 2 to 6 fields. */
@@ -140,10 +153,10 @@ public final class GameData {
     return takeValue(stateHash);
   }
 
-  private byte[] buildKey(byte[] prefix, long hash) {
+  private byte[] buildKey(byte[] prefix, long id, long hash) {
     nameBuffer.appendBytes(prefix);
     nameBuffer.appendHex(hash, 16);
-    return nameBuffer.takeBytes();
+    return keyMapper.mapKey(nameBuffer.takeBytes(), id);
   }
 
   private byte[] takeValue(long randomSeed) {

@@ -92,7 +92,12 @@ class GameWorkloadTest {
   @ParameterizedTest
   @EnumSource
   void streamsUseDisjointIds(Writers writers) {
-    var workload = new GameWorkload(new WorkloadConfig(1, 1001, writers, ValueFormat.JSON), 2, 3);
+    var workload =
+        new GameWorkload(
+            new WorkloadConfig(1, 1001, writers, ValueFormat.JSON),
+            2,
+            3,
+            GameData.KeyMapper.IDENTITY);
     for (int index = 0; index < 10_000; index++) {
       assertThat(workload.nextWrite().id() % 3).isEqualTo(2);
       assertThat(workload.sampleReader() % 3).isEqualTo(2);

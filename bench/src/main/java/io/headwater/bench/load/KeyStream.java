@@ -53,7 +53,12 @@ final class KeyStream implements AutoCloseable {
     this.plan = plan;
     this.streamIndex = streamIndex;
     int streamCount = plan.load().countStreams();
-    workload = new GameWorkload(plan.workload(), streamIndex, streamCount);
+    workload =
+        new GameWorkload(
+            plan.workload(),
+            streamIndex,
+            streamCount,
+            SlotRanges.createKeyMapper(plan.load().slotRangeCount()));
     keys = new KeyTable(workload.getData(), plan.workload(), streamCount, sites.size());
     recording = LoadRecording.createEmpty(sites.stream().map(SiteAddresses::name).toList());
     eventLoop = ClusterClient.createEventLoop("load-" + streamIndex);

@@ -68,7 +68,11 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Writes the initial data set, passing the number of written keys to {@code onProgress}. */
   public void preloadKeys(LongConsumer onProgress) throws IOException, InterruptedException {
-    var data = new GameData(plan.workload().seed(), plan.workload().valueFormat());
+    var data =
+        new GameData(
+            plan.workload().seed(),
+            plan.workload().valueFormat(),
+            SlotRanges.createKeyMapper(plan.load().slotRangeCount()));
     String key = new String(data.buildProfileKey(firstStreamIndex), US_ASCII);
     try (var client = createClient(sites.getFirst())) {
       if (requireInteger(client.sendToLeader("EXISTS", key), "EXISTS " + key) != 0) {

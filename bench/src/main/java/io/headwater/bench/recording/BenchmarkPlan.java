@@ -62,6 +62,7 @@ public record BenchmarkPlan(
    *
    * @param sharedConnections whether reads at the source use the connections of the writes
    * @param hotKeyPercent the share of all reads and writes that go to one profile
+   * @param slotRangeCount the number of equal slot ranges, of which each stream uses one
    */
   public record Load(
       int writesPerSecond,
@@ -69,6 +70,7 @@ public record BenchmarkPlan(
       boolean replicaReads,
       boolean sharedConnections,
       int hotKeyPercent,
+      int slotRangeCount,
       int threadCount,
       int processCount) {
     public int countStreams() {

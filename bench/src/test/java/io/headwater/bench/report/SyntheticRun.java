@@ -103,7 +103,7 @@ final class SyntheticRun {
             recovery,
             new WorkloadConfig(1, 100, WorkloadConfig.Writers.ZIPF, ValueFormat.JSON),
             0,
-            new BenchmarkPlan.Load(1000, 3000, false, false, 0, 1, processCount),
+            new BenchmarkPlan.Load(1000, 3000, false, false, 0, 1, 1, processCount),
             new BenchmarkPlan.Schedule(0, 20, 40, 10, 120, false, false, false, fault, rebuild),
             new BenchmarkPlan.Cluster(
                 3, 3, 3.2, List.of(80.0), MEMORY_BOUND_BYTES, true, QUEUE_BOUND_BYTES, Map.of()));

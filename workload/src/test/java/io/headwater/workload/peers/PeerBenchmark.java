@@ -1,5 +1,6 @@
 package io.headwater.workload.peers;
 
+import io.headwater.workload.GameData;
 import io.headwater.workload.GameWorkload;
 import io.headwater.workload.GameWorkload.Write;
 import io.headwater.workload.GameWorkload.WriteType;
@@ -108,7 +109,8 @@ public final class PeerBenchmark {
                 index ->
                     new Session(
                         index,
-                        new GameWorkload(WORKLOAD, index, CONNECTION_COUNT),
+                        new GameWorkload(
+                            WORKLOAD, index, CONNECTION_COUNT, GameData.KeyMapper.IDENTITY),
                         openClient(store, port)))
             .toList();
     try {
