@@ -94,3 +94,7 @@ Run 4 used the machines of run 1, on which two source nodes lost most of their C
   Generator 0 waited, and found no mismatch in its seventh of the keys. The others now wait for it, and the last two runs show that; it has no test.
 - The first measure of a node's catch-up was the end of its increased link traffic. It counted a starved node as finished. The metric `node_lagging_partitions` replaces it.
 - The kernel's count of a thread's wait for the disk jumped by thousands of seconds, so the tables use the disk's own counters.
+
+## Three sites of 40 nodes
+
+**The questions:** do 40 senders fill one link, and do 256 partitions fail over, at the full load? Only 120 machines can carry that load.
