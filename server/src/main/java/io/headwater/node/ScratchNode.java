@@ -12,8 +12,10 @@ import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
 import io.headwater.wal.MappedHighWaterMark;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -52,10 +54,10 @@ record ScratchNode(NodeCore core, ClientMetrics metrics, List<WarmUpClient> clie
       CompletableFuture<?> failure,
       Deque<Runnable> stopSteps)
       throws IOException {
-    // The names keep these nodes from joining those of another process that takes the same port.
+    // The names keep these nodes from joining those of another process that had the same port.
     String suffix = UUID.randomUUID().toString().substring(0, 8);
-    Site source = createSite("source-" + suffix, SOURCE_NODE_COUNT);
-    Site sink = createSite("sink-" + suffix, 1);
+    Site source = createSite("source-" + suffix, SOURCE_NODE_COUNT, stopSteps);
+    Site sink = createSite("sink-" + suffix, 1, stopSteps);
     List<ScratchNode> nodes = new ArrayList<>();
     for (Site site : List.of(source, sink)) {
       Site otherSite = site.equals(source) ? sink : source;
@@ -119,26 +121,39 @@ record ScratchNode(NodeCore core, ClientMetrics metrics, List<WarmUpClient> clie
     return new ScratchNode(core, metrics, clients);
   }
 
-  private static Site createSite(String name, int nodeCount) throws IOException {
+  private static Site createSite(String name, int nodeCount, Deque<Runnable> stopSteps)
+      throws IOException {
     List<ClusterNode> members = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
-      members.add(new ClusterNode(name + "-" + index, findFreeAddresses(), ""));
+      var addresses =
+          new Addresses(
+              reserveAddress(stopSteps),
+              reserveAddress(stopSteps),
+              reserveAddress(stopSteps),
+              reserveAddress(stopSteps));
+      members.add(new ClusterNode(name + "-" + index, addresses, ""));
     }
     return new Site(name, members);
   }
 
-  private static Addresses findFreeAddresses() throws IOException {
-    InetAddress host = InetAddress.ofLiteral("127.0.0.1");
-    try (var client = new ServerSocket(0, 1, host);
-        var admin = new ServerSocket(0, 1, host);
-        var peer = new ServerSocket(0, 1, host);
-        var link = new ServerSocket(0, 1, host)) {
-      return new Addresses(
-          getAddress(client), getAddress(admin), getAddress(peer), getAddress(link));
-    }
+  /**
+   * Returns a loopback address that a listener of this process can bind until {@code stopSteps}
+   * run. Linux gives the port of a bound socket to no other socket that needs an ephemeral one, and
+   * lets a listener with SO_REUSEADDR share it.
+   */
+  static Address reserveAddress(Deque<Runnable> stopSteps) throws IOException {
+    var reservation = new Socket();
+    stopSteps.push(() -> closeReservation(reservation));
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+    return new Address(reservation.getLocalAddress().getHostAddress(), reservation.getLocalPort());
   }
 
-  private static Address getAddress(ServerSocket socket) {
-    return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+  private static void closeReservation(Socket reservation) {
+    try {
+      reservation.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
