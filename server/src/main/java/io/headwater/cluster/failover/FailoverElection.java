@@ -1,6 +1,5 @@
 package io.headwater.cluster.failover;
 
-import io.headwater.cluster.model.LeaseVote;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
@@ -10,6 +9,7 @@ import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.link.Bottleneck;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -193,7 +193,9 @@ final class FailoverElection {
         .updateDocument(
             document ->
                 document.isFailoverDue() && document.epoch() == polled.epoch()
-                    ? document.withLeaseVote(LeaseVote.createExpired(document.epoch(), cause))
+                    ? document.withLeaseVote(
+                        Objects.requireNonNull(document.voterState().leaseVote())
+                            .markExpired(document.epoch(), cause))
                     : document);
   }
 }

@@ -31,6 +31,11 @@ final class LeaseVoter {
   /** The most that one tick adds to the silence, so that a pause of this node does not count. */
   private static final long MAX_TICK_MILLIS = 250;
 
+  /**
+   * The part of a lease after which silence suspends a vote. A new coordinator waits for it again.
+   */
+  private static final double SUSPENSION_LEASE_FRACTION = 0.3;
+
   private final SiteContext context;
   private final FailoverConfig config;
 
@@ -41,6 +46,7 @@ final class LeaseVoter {
 
   private long silenceMillis;
   private long lastTickNanos;
+  private boolean coordinatorAtLastTick;
   private long observedPromise = Epochs.NONE;
   private long observedSuspensionRevision;
   private long suspensionEndNanos;
@@ -68,12 +74,15 @@ final class LeaseVoter {
         .removeIf(epoch -> !context.isCoordinator() || document.epochs().findRecord(epoch) == null);
     formerSilencesMillis.replaceAll(
         (_, millis) -> millis + Math.min(elapsedMillis, MAX_TICK_MILLIS));
-    silenceMillis =
-        context.isCoordinator() && document.epoch() == observedPromise
-            ? silenceMillis + Math.min(elapsedMillis, MAX_TICK_MILLIS)
-            : 0;
-    observedPromise = document.epoch();
     LeaseVote vote = document.voterState().leaseVote();
+    silenceMillis += Math.min(elapsedMillis, MAX_TICK_MILLIS);
+    if (document.epoch() != observedPromise) {
+      silenceMillis = 0;
+    } else if (!coordinatorAtLastTick || !context.isCoordinator()) {
+      silenceMillis = inferSilenceMillis(document);
+    }
+    coordinatorAtLastTick = context.isCoordinator();
+    observedPromise = document.epoch();
     if (vote != null && vote.suspensionRevision() != observedSuspensionRevision) {
       observedSuspensionRevision = vote.suspensionRevision();
       suspensionEndNanos =
@@ -114,12 +123,13 @@ final class LeaseVoter {
     return document.withLeaseVote(
         switch (vote.state()) {
           case GRANTED ->
-              vote.holder().equals(document.sourceSite()) && silenceMillis < vote.leaseMillis() / 2
+              vote.holder().equals(document.sourceSite())
+                      && silenceMillis < getSuspensionDelayMillis(vote)
                   ? vote
                   : vote.markSuspended(document.revision() + 1);
           case SUSPENDED ->
               hasLastGrantEnded(vote) && silenceMillis >= config.timeout().toMillis()
-                  ? LeaseVote.createExpired(document.epoch(), null)
+                  ? vote.markExpired(document.epoch(), null)
                   : vote;
           case EXPIRED ->
               vote.epoch() == document.epoch()
@@ -127,6 +137,33 @@ final class LeaseVoter {
                   : LeaseVote.createGranted(
                       document.sourceSite(), document.epoch(), config.getLeaseMillis());
         });
+  }
+
+  /**
+   * Returns a lower bound of the silence for a node that gets no requests, and may become the
+   * coordinator. Any request of the source would have ended the suspension of its vote.
+   */
+  private long inferSilenceMillis(SiteMetadata document) {
+    LeaseVote vote = document.voterState().leaseVote();
+    if (vote == null) {
+      return 0;
+    }
+    boolean silent =
+        switch (vote.state()) {
+          case GRANTED -> false;
+          case SUSPENDED -> vote.holder().equals(document.sourceSite());
+          case EXPIRED -> vote.epoch() == document.epoch();
+        };
+    if (!silent) {
+      return 0;
+    }
+    return vote.suspensionRevision() == observedSuspensionRevision
+        ? silenceMillis
+        : getSuspensionDelayMillis(vote);
+  }
+
+  private static long getSuspensionDelayMillis(LeaseVote vote) {
+    return (long) (SUSPENSION_LEASE_FRACTION * vote.leaseMillis());
   }
 
   private SiteMetadata applyRequest(SiteMetadata document, Request request) {

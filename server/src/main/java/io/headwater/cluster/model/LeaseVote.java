@@ -41,11 +41,11 @@ public record LeaseVote(
     return new LeaseVote(State.GRANTED, holder, epoch, leaseMillis, 0, null);
   }
 
-  public static LeaseVote createExpired(long promise, @Nullable String failoverRefusal) {
-    return new LeaseVote(State.EXPIRED, "", promise, 0, 0, failoverRefusal);
-  }
-
   public LeaseVote markSuspended(long revision) {
     return new LeaseVote(State.SUSPENDED, holder, epoch, leaseMillis, revision, null);
+  }
+
+  public LeaseVote markExpired(long promise, @Nullable String refusal) {
+    return new LeaseVote(State.EXPIRED, "", promise, 0, suspensionRevision, refusal);
   }
 }

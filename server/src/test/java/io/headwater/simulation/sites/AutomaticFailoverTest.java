@@ -112,6 +112,59 @@ final class AutomaticFailoverTest {
     assertFirstEpochEverywhere();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 8})
+  void newCoordinatorOfASinkDoesNotRestartTheTimeout(int delaySeconds) {
+    startSites(3, 3);
+    sites.deployment.simulator.schedule(
+        Duration.ofSeconds(delaySeconds), () -> sites.findLeader(sites.siteC).losePower());
+    sites.siteC.activeFaultCount++;
+
+    var _ = TimelyFailover.checkFailover(sites.deployment, sites.siteA, Outage.POWER_LOSS);
+  }
+
+  @Test
+  void newCoordinatorOfASinkDoesNotCountTheOutageAsLag() {
+    startSites(3, 3);
+    sites.isolateAllSites();
+    sites.runForSeconds(60);
+    sites.findLeader(sites.siteC).losePower();
+    sites.runForSeconds(5);
+
+    sites.deployment.healLink(sites.siteB, sites.siteC);
+
+    sites.writeKey(sites.siteB, sites.getKey(0));
+  }
+
+  @Test
+  void sinkThatWasDownForLongerThanTheMaxLagAgreesToAFailover() {
+    startSites(1, 3);
+    sites.siteB.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(60);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(10);
+
+    sites.siteB.nodes.forEach(SiteNode::startProcess);
+
+    sites.writeKey(sites.siteC, sites.getKey(0));
+  }
+
+  /** For all that site-b knows, it has granted a lease just before its start. */
+  @Test
+  void sinkThatStartsLongAfterTheLossOfTheSourceWaitsForAnOperator() {
+    startSites(1, 3);
+    sites.siteB.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(30);
+
+    sites.siteB.nodes.forEach(SiteNode::startProcess);
+    sites.runForSeconds(30);
+
+    assertThat(sites.getStatus(sites.siteC).waiting().cause()).contains("failover_max_lag");
+    sites.promoteSite(sites.siteC, 0);
+    sites.writeKey(sites.siteC, sites.getKey(0));
+  }
+
   @Test
   void mostAdvancedSinkTakesOver() {
     startSites(1, 3);
