@@ -1,6 +1,6 @@
 # Alert rules for Headwater. Scrape /metrics of every node in a job named "headwater".
 # Every node exports the figures of its whole site, so the rules aggregate them with max or min.
-# docs/monitoring.md explains the thresholds.
+# docs/operating/monitoring.md explains the thresholds.
 groups:
   - name: headwater-replication
     rules:
@@ -10,21 +10,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.sink }} is {{ $value | humanizeDuration }} behind; a promotion could lose these writes."
-          runbook: docs/runbooks.md#link-outage
+          runbook: docs/operating/replication.md#a-sink-lags
       - alert: HeadwaterSinkDisconnected
         expr: max by (sink) (headwater_sink_state{state="disconnected"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.sink }} is not connected to its source."
-          runbook: docs/runbooks.md#link-outage
+          runbook: docs/operating/replication.md#link-outage
       - alert: HeadwaterPathDown
         expr: max by (site, remote_site) (headwater_link_connected - headwater_link_direct_connected) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} reaches {{ $labels.remote_site }} only through another site."
-          runbook: docs/runbooks.md#broken-path
+          runbook: docs/operating/replication.md#broken-path
       - alert: HeadwaterSinkPaused
         expr: max by (sink) (headwater_sink_state{state="paused"}) == 1
         for: 1h
@@ -39,7 +39,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The fullsync of {{ $labels.sink }} makes no progress; live traffic may exceed the link."
-          runbook: docs/runbooks.md#link-outage
+          runbook: docs/operating/replication.md#a-sink-lags
       - alert: HeadwaterQueueOverflowed
         expr: max by (sink) (delta(headwater_sink_queue_overflows[15m])) > 0
         labels: {severity: info}
@@ -51,21 +51,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} sites accept writes. Stop the writers at each until only one is the source; the lower epoch can win."
-          runbook: docs/operations.md#two-sources-meet
+          runbook: docs/operating/failover.md#two-sources-meet
       - alert: HeadwaterNoWritableSource
         expr: sum(max by (site) (headwater_accepting_writes)) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No site accepts writes in all its partitions."
-          runbook: docs/runbooks.md#failover
+          runbook: docs/operating/failover.md#failover
       - alert: HeadwaterUnresolvedWrites
         expr: max by (site) (headwater_lost_writes + headwater_conflicts) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} knows of {{ $value }} keys in lost writes or conflicts. Apply or discard them."
-          runbook: docs/runbooks.md#failback
+          runbook: docs/operating/lost-writes.md
   - name: headwater-sites
     rules:
       - alert: HeadwaterPartitionsUnavailable
@@ -86,21 +86,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.site }} do not answer their peers."
-          runbook: docs/runbooks.md#lost-disk
+          runbook: docs/operating/nodes.md#lost-disk
       - alert: HeadwaterNoFailureTolerance
         expr: max by (site) (headwater_failure_tolerance) == 0 and max by (site) (headwater_max_failure_tolerance) > 0
         for: 5s
         labels: {severity: warning}
         annotations:
           summary: "Some partitions of {{ $labels.site }} stop if one more replica fails."
-          runbook: docs/runbooks.md#lost-zone
+          runbook: docs/operating/nodes.md#lost-zone
       - alert: HeadwaterNodeDegraded
         expr: headwater_node_leader_weight < 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is much slower than its peers; `status` names the resource."
-          runbook: docs/runbooks.md#slow-node
+          runbook: docs/operating/nodes.md#slow-node
       - alert: HeadwaterScrapeFailing
         expr: up{job="headwater"} == 0
         for: 2m
@@ -136,7 +136,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.node }} count toward no quorum."
-          runbook: docs/runbooks.md#lost-disk
+          runbook: docs/operating/nodes.md#lost-disk
       - alert: HeadwaterReadLatencyHigh
         expr: headwater_client_read_p99_seconds > 0.01
         for: 10m

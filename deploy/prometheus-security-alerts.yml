@@ -7,11 +7,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
-          runbook: docs/security.md#certificates
+          runbook: docs/operating/security.md#certificates
       - alert: HeadwaterSecurityReloadFailed
         expr: headwater_node_security_reload_failed > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A changed certificate, key or users file of {{ $labels.node }} is invalid."
-          runbook: docs/security.md#certificates
+          runbook: docs/operating/security.md#certificates

@@ -18,6 +18,8 @@ Entries with one of these marks concern a design that has been deleted:
 
 ## Decisions
 
+[Detailed rules of release 0.4.0](decisions/detailed-rules.md) has the thresholds and special cases of all subsystems.
+
 ### Storage
 
 - [Storage layout: base records, patches and a record cache](decisions/storage-layout.md)
@@ -140,6 +142,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Three-site simulation](decisions/simulation.md)
 - [Extending the simulation](decisions/extended-simulation.md)
 - [Faults that the checkers missed](decisions/missed-faults.md)
+- [Failures known from other systems](decisions/known-failure-scenarios.md)
 - [What the checkers exempt, and why](decisions/checker-exemptions.md)
 - [The link emulator](decisions/link-emulator.md)
 - [Benchmark method](decisions/benchmark-method.md)
@@ -147,6 +150,7 @@ Entries with one of these marks concern a design that has been deleted:
 
 ## Measurements
 
+- [Timings of single commands](measurements/command-timings.md)
 - [Baseline](measurements/baseline.md)
 - [Bytes per missed write, by catch-up method](measurements/catch-up-bytes.md)
 - [Catch-up runs on separate machines](measurements/catch-up-runs.md)

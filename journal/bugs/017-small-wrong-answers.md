@@ -30,7 +30,7 @@
 | A cut-off sink serves expired keys. | The source may have extended the expiry time. Hiding the key would then revive it later, which promise 3 forbids. |
 | `WATCH` of an absent key at a sink aborts a forwarded transaction after 1,024 purges. | The abort is safe, and the client repeats the transaction. An exact answer needs unbounded history, or a registration at the source: a round trip for each `WATCH`, which a cut-off sink could not serve. |
 | Several nodes return the same key from `KEYS` and `SCAN` for 11 minutes. | Otherwise a scan across a leader change omits keys ([client topology](../decisions/client-topology.md)). Valkey's [contract of `SCAN`](https://valkey.io/commands/scan) permits repeats, so only `KEYS` over all nodes differs. |
-| An auto-pipeline of ioredis fails between `MOVED` and its refresh. | The race is inside the library. [Client libraries](../../docs/clients.md#library-faults) states it. |
+| An auto-pipeline of ioredis fails between `MOVED` and its refresh. | The race is inside the library. [Client libraries](../../docs/reference/known-issues.md#client-libraries) states it. |
 
 Further options were rejected by reasoning, without an implementation:
 

@@ -6,4 +6,4 @@
 - **Failed attempt.** A sink's record from an earlier format counted as released, so every lost write of that sink was a conflict. That brought back [bug 74](074-upgrade-during-rejoin.md):
   only `--overwrite` could apply them, which also replaces every key that has really changed. That is worse, so the change was undone.
 - **Open.** The earlier release stored nothing about such writes, so their keys look like unchanged ones. The expected failure is `SinkRecordUpgradeTest`.
-- **Now a stated limit** in `docs/lost-writes.md`. `apply` counts the keys from before an upgrade as `pre_upgrade_count`, and prints a warning.
+- **Now a stated limit** in `docs/reference/limits.md`. `apply` counts the keys from before an upgrade as `pre_upgrade_count`, and prints a warning.

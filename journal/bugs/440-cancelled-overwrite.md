@@ -9,4 +9,4 @@
 - **Why.** The source cannot tell a write before the cancellation from one after it. A complete fix would block the page's keys at the source, have the sender confirm the page, and refuse it after a timeout. That needs new messages, and stalls clients.
   Until then a cancelled page has the unknown outcome of any write whose connection has closed.
 - **Test.** `CancelledApplyTest.cancelledApplyKeepsALaterWrite`: one expected failure, and two cases that pass.
-- **Now a stated limit** in `docs/lost-writes.md`: the source receives the same messages as from a command that still runs over a slow link. The test asserts that bound.
+- **Now a stated limit** in `docs/reference/limits.md`: the source receives the same messages as from a command that still runs over a slow link. The test asserts that bound.

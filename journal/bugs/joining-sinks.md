@@ -34,4 +34,4 @@ with more, a later revision without C can exist at a third one.
 ## The checker
 
 A removal now exempts only the removed site, and only for writes before its next `sink add`. Without the fix it fails three cases of `JoiningSinkTest`.
-What a site serves between its removal and its addition is an [unavoidable limit](../../docs/guarantees.md#unavoidable-limits).
+What a site serves between its removal and its addition is an [unavoidable limit](../../docs/reference/limits.md#unavoidable-limits).

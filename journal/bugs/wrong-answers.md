@@ -40,7 +40,7 @@ With the server paused by SIGSTOP, a client pipelined ten `SET`s of 3 KB, closed
 Valkey executed 160 of the 200 old writes, so at least 60 after a reset; there they preceded the new write. Neither server orders
 two connections. A Headwater node drops a connection's unsubmitted commands once it has closed the socket. Detecting a reset
 earlier would narrow the race without removing it, since the reset itself can be delayed, and input before a close must
-run for clients that half-close. The node is unchanged, and `docs/guarantees.md` states the consequence.
+run for clients that half-close. The node is unchanged, and `docs/using/commands.md` states the consequence.
 
 ## Reads at a former source
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A lost source stopped all writes until an operator ran `promote`. Promoting after a timeout alone makes two writers in every long cut.
-[The architecture](../../docs/architecture.md#automatic-failover) has the rules. Options were compared by reasoning unless a number is given.
+[The architecture](../../docs/internals/replication.md#automatic-failover) has the rules. Options were compared by reasoning unless a number is given.
 
 ## Where the lease is enforced
 

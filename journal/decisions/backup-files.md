@@ -45,7 +45,7 @@ which precedes any change of the site's state.
 
 ## Results
 
-[The manual](../../docs/backup.md#duration) has the times. The builds ran alternately, at a load average of 35 to 70 on 32 cores.
+[The timings](../measurements/command-timings.md#backup-and-restore) are listed apart. The builds ran alternately, at a load average of 35 to 70 on 32 cores.
 CPU seconds vary less:
 
 | CPU seconds: nodes + command | 0.1.0 | Files through the command | Files, shared directory |

@@ -1,7 +1,7 @@
 # Structure of the client port
 
 - **Problem.** 38 of the 56 classes of `resp` formed one dependency cycle. They read each other's fields and the system clock, and bug fixes had added flags.
-- **Result.** `resp` keeps the wire format, and `frontend` has ten acyclic subpackages ([architecture](../../docs/architecture.md#the-client-port)).
+- **Result.** `resp` keeps the wire format, and `frontend` has ten acyclic subpackages ([details](detailed-rules.md#the-client-port)).
   By `jdeps`, the largest cycle of classes is the five that queue, batch and dispatch tasks. Three pairs remain too.
 - **Order.** The cycle was broken first, in one package. The move then changed only packages and visibility.
 

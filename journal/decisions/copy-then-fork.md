@@ -13,7 +13,7 @@ found a case that it lacked. Bugs 4, 10, 217, 304, 369, 430, 431, 451, 453, 454 
 | Never take data from another sink | Rejected. Every failover would take back what the other sink has shown. |
 | Copy the most advanced state first, fork, and list the rest | Chosen. It costs a quorum, and the time of the copy before the first write. |
 
-Deleting adoption removed 6,511 lines of main code and added 456. [The architecture](../../docs/architecture.md#takeover) has the result, and
+Deleting adoption removed 6,511 lines of main code and added 456. [The architecture](../../docs/internals/replication.md#takeover) has the result, and
 [the model](takeover-model.md) its rules. [Members](promises-and-members.md) and [divergence](divergence.md) have their own entries.
 This one has the decisions within a partition. Unless a number or a seed is given, options were compared by reasoning.
 

@@ -13,7 +13,7 @@ took 0.6 to 16 ms each, also in a pipeline, against about 0.02 ms for Valkey. Th
 | `ZSCORE` allocated each member that it passed. | It compares in place. | `ZSCORE` |
 
 Milliseconds per command in three alternating runs, commit 0a8641b against these changes, with the method of
-`docs/commands.md`. Collections have 100,000 elements. The machine was busier in the last two runs.
+`journal/measurements/command-timings.md`. Collections have 100,000 elements. The machine was busier in the last two runs.
 The changes were built together; every case after `EXISTS` also gains from the rows above its own.
 
 | Case | Before | After | Before, pipelined | After, pipelined |

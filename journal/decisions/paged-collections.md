@@ -1,7 +1,7 @@
 # Paged collections
 
 **Problem.** A collection was one record. Every replica copied and hashed it for each write, so `ZADD` on 100,000 members cost 240 to 630 times Valkey's CPU time,
-and a sorted set ended at about 640,000 members. [docs/collections.md](../../docs/collections.md) has the result and its limits.
+and a sorted set ended at about 640,000 members. [The manual](../../docs/using/commands.md#large-collections) has the result and its limits.
 
 ## Decisions
 

@@ -87,7 +87,7 @@ its commit. Without the fix for `--above-epoch`, the stricter checker fails 19 o
 A seed costs 0.1 to 0.2 CPU-seconds, depending on the machine's load. The first 53,000 seeds ended
 at one failure per 4,000, mostly after four or more promotions within seconds. The first run of 100,000,
 with the reviewed checkers, had two: the late adoption and the delayed reply above. The second had
-no violation; [the manual](../../docs/simulation.md) has its details.
+no violation; [the manual](../../docs/internals/testing.md#the-simulation) has its details.
 
 The profile is flat: the link codec takes about a fifth, the event queue 8%, status JSON 5%. The one
 waste in the product was 3% in fullsync's search for the next leaf with a gap, now a bit set.

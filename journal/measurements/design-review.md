@@ -43,7 +43,7 @@ Without a tombstone, a replica cannot tell an untouched key from one that was cr
 | `MERGE_CUMULATOR` takes ownership of the added buffer. | `ByteToMessageDecoder`. | Holds. `Connection` releases the result; `NettyConnection` releases in `finally` and resumes on writability. |
 | A segment is durable before it is reported. | This code. | Data sync, rename, directory sync, in that order. New directories and the identity file are synced with their parents. |
 | A failed sync is never retried. | This code. | The node halts. After the restart it may read pages that Linux has marked clean without writing them. A later read or restart then finds entries missing and marks the log damaged. |
-| Clients do not repeat a write with an unknown outcome. | Lettuce's "Command execution reliability"; ioredis's `autoResendUnfulfilledCommands`. | **False** by default for both. `docs/commands.md` now says so. |
+| Clients do not repeat a write with an unknown outcome. | Lettuce's "Command execution reliability"; ioredis's `autoResendUnfulfilledCommands`. | **False** by default for both. `docs/using/commands.md` now says so. |
 
 ## Structure
 

@@ -23,8 +23,8 @@ The [journal](node-throughput.md) compares them with earlier commits.
 
 ## Throughput
 
-Each node of the [benchmark](../../docs/benchmark.md) has N cores of its own, and the data fits in memory. `--source-cpus N` also
-[pins its threads](../../docs/configuration.md#pinning-threads); `scripts/bench-pinned N` keeps the default thread placement.
+Each node of the [benchmark](../../docs/internals/benchmark.md) has N cores of its own, and the data fits in memory. `--source-cpus N` also
+[pins its threads](../../docs/reference/configuration.md#node); `scripts/bench-pinned N` keeps the default thread placement.
 
 ```sh
 site="--sites 1 --mode steady --warm-up 15s --node-memory 8GiB"

@@ -4,7 +4,7 @@ Each run names its commit. "Valid" follows the conditions of that time, which ig
 
 At 1/20 of the target scale, two sinks are exact again 4.3 to 4.9 minutes after a 20-minute cut at peak
 load, and a write costs 27 bytes of the link per sink. **None of the full runs is valid** by the
-[benchmark's conditions](../../docs/benchmark.md#validity). On a quiet host they meet every condition except read p99 within 10 ms in
+[benchmark's conditions](../../docs/internals/benchmark.md#validity). On a quiet host they meet every condition except read p99 within 10 ms in
 every window; they miss that in 2 of 165 and 3 of 154 windows. On a busy host they miss up to 30 windows, and the write limit.
 
 ## The 20-minute cut
@@ -67,7 +67,7 @@ Figures come from invalid runs unless the section that they come from says other
 | Reads/s per core, pipelined | Twice 90,000 | 381,000 | 215,000 | Required met; goal missed |
 | Catch-up with two nodes killed ÷ the fastest without | 1.2 | | 1.07 | Met |
 | Link use during the catch-up | 95% | | 40 to 81% | Missed: the source nodes are short of CPU, and the slowest finishes last |
-| Fullsync bytes with ten times the keys | 1.2 | | 1.01 | Met for link bytes at up to 1 million keys; [`bench key-count`](../../docs/benchmark.md#key-count) measures time and CPU |
+| Fullsync bytes with ten times the keys | 1.2 | | 1.01 | Met for link bytes at up to 1 million keys; [`bench key-count`](../../docs/internals/benchmark.md) measures time and CPU |
 | First connection of empty sinks | Link speed | | 100% of the link | Met |
 | A valid full run | Three per mode | | None | **Missed** |
 
@@ -143,7 +143,7 @@ All late reads were those of one generator; the cause is unknown.
 
 ### Faults at 40 nodes
 
-One run of the [promise check](../../docs/guarantees.md#against-running-sites) on three sites of 40 nodes, at `00252f7`, found no
+One run of the [promise check](../../docs/internals/testing.md#against-running-sites) on three sites of 40 nodes, at `00252f7`, found no
 violation among 785,000 successful operations. At the end every replica held the source's values, and `verify` found no difference.
 
 ```sh
@@ -224,7 +224,7 @@ write was lost, and no promise was violated.
 Three nodes with 8 cores each and pinned threads serve twice their share of the peak within both latency limits. A durable
 write takes under a quarter of the CPU of Kvrocks or etcd. After a SIGKILL at peak, writes resume well within 2 s, and the node
 is ready again after 7 s, or up to 13 s on a busy host.
-[Node performance](../../docs/node-performance.md) has these runs, and those with five replicas, a rolling restart,
+[Node performance](../../docs/reference/node-performance.md) has these runs, and those with five replicas, a rolling restart,
 data ten times the memory, a hot key and overload.
 
 ## Beside Valkey and MongoDB

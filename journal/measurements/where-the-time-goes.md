@@ -9,7 +9,7 @@ catch-up in each recovery mode? One machine with 32 cores cannot run 15 such nod
 
 ## Method
 
-[`scripts/bench-hosts`](../../docs/benchmark.md#one-machine-per-node): 3 × 5 virtual machines with 8 cores (AMD EPYC, shared hosts), TLS, 32 partitions, 37,500 writes/s,
+[`scripts/bench-hosts`](../../docs/internals/benchmark.md#one-machine-per-node): 3 × 5 virtual machines with 8 cores (AMD EPYC, shared hosts), TLS, 32 partitions, 37,500 writes/s,
 187,500 reads/s, 117.6 Mbit/s and seven generators. The 8 million keys are 20.7 GB, and a node has 3 GiB, page cache included. Traffic passes through a tunnel
 in user space, which takes about one core of a busy node. Each run is a single one, and none was repeated. A profiler sampled two or three nodes for under a minute.
 

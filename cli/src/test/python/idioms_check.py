@@ -68,7 +68,7 @@ def count_effects_after_lost_reply(url: str, transaction: bool, **options: objec
 
 
 def check_documented_retry_setting(url: str) -> None:
-    """Checks the row of redis-py in docs/clients.md."""
+    """Checks the row of redis-py in docs/using/clients.md."""
     no_retry = Retry(NoBackoff(), 0)
     assert count_effects_after_lost_reply(url, transaction=True, retry=no_retry) == 1
     assert count_effects_after_lost_reply(url, transaction=False, retry=no_retry) == 2

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The {@code bench} command; docs/benchmark.md describes its method. */
+/** The {@code bench} command; docs/internals/benchmark.md describes its method. */
 @Command(
     name = "bench",
     sortOptions = false,

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The {@code bench key-count} command; docs/benchmark.md describes its method. */
+/** The {@code bench key-count} command; docs/internals/benchmark.md describes its method. */
 @Command(
     name = "key-count",
     sortOptions = false,

@@ -28,7 +28,8 @@ class FormatListTest {
       }
     }
 
-    assertThat(TABLE_ROW.matcher(Files.readString(Path.of("../docs/formats.md"))).results())
+    assertThat(
+            TABLE_ROW.matcher(Files.readString(Path.of("../docs/internals/formats.md"))).results())
         .map(row -> row.group(2) + " " + row.group(1))
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(definedFormats);

@@ -17,7 +17,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.Spec;
 
-/** The {@code local} command. docs/local.md describes it. */
+/** The {@code local} command. docs/reference/cli.md#local-sites describes it. */
 @Command(
     name = "local",
     description = "Run several sites on this machine, and inject faults.",

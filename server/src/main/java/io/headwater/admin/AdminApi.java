@@ -26,7 +26,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The routes of the admin API. docs/operations.md lists their options. */
+/** The routes of the admin API. docs/reference/http-api.md lists their options. */
 final class AdminApi {
   /** A streaming sink drains in about one round trip; this bounds the outage if it does not. */
   private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(15);

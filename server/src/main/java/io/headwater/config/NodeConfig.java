@@ -14,7 +14,7 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The configuration of one node. docs/configuration.md describes each key.
+ * The configuration of one node. docs/reference/configuration.md describes each key.
  *
  * @param security null if the ports use neither TLS nor authentication
  */

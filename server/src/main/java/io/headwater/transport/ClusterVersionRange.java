@@ -19,7 +19,7 @@ public record ClusterVersionRange(int lowest, int highest) {
   public void requireOverlap(ClusterVersionRange offered) {
     if (Math.max(offered.lowest, lowest) > Math.min(offered.highest, highest)) {
       throw new MalformedDataException(
-          "incompatible releases: a node that supports cluster_version %s cannot connect to a node that supports %s; see docs/upgrade.md"
+          "incompatible releases: a node that supports cluster_version %s cannot connect to a node that supports %s; see docs/operating/upgrade.md"
               .formatted(offered, this));
     }
   }
@@ -28,7 +28,7 @@ public record ClusterVersionRange(int lowest, int highest) {
   public void requireVersion(int clusterVersion) {
     if (clusterVersion < lowest || clusterVersion > highest) {
       throw new MalformedDataException(
-          "the site has cluster_version=%d, but this release supports %s; see docs/upgrade.md"
+          "the site has cluster_version=%d, but this release supports %s; see docs/operating/upgrade.md"
               .formatted(clusterVersion, this));
     }
   }

@@ -18,7 +18,7 @@ public final class Refusals {
     if (!mismatch.matches()) {
       return LogText.escape(refusal);
     }
-    return "incompatible releases: a node of %s cannot connect to a node of %s; see docs/upgrade.md"
+    return "incompatible releases: a node of %s cannot connect to a node of %s; see docs/operating/upgrade.md"
         .formatted(describeRelease(mismatch.group(1)), describeRelease(mismatch.group(2)));
   }
 

@@ -70,7 +70,7 @@ class CancelledApplyTest {
     sites.deployment.network.healAll();
     sites.runForSeconds(10);
 
-    // A sent page can arrive until its connection has timed out (docs/lost-writes.md, Limits).
+    // A sent page can arrive until its connection has timed out (docs/reference/limits.md).
     assertThat(sites.readKeys("b", "key"))
         .containsExactly(overwrite && delaySeconds == 0 ? "lost" : "later");
   }

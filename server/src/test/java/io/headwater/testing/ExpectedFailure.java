@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
-/** Marks an assertion that an open bug in the README's known issues violates. */
+/** Marks an assertion that a known issue or limit in docs/reference violates. */
 public final class ExpectedFailure {
   private ExpectedFailure() {}
 
   /** Passes only if {@code check} throws an AssertionError that contains {@code expectedText}. */
   public static void assertStillFails(int bugNumber, String expectedText, ThrowingCallable check) {
     assertThat(catchThrowable(check))
-        .as("expected failure of bug %d; remove it and the README entry with the fix", bugNumber)
+        .as("expected failure of bug %d; remove it and the manual's entry with the fix", bugNumber)
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining(expectedText);
   }

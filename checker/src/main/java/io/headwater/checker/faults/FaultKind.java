@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** The faults of {@code check --faults}. docs/guarantees.md describes each. */
+/** The faults of {@code check --faults}. docs/internals/testing.md describes each. */
 public enum FaultKind {
   KILL,
   RESTART,

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 
 /** Sends one operation to one node without retries, and records it. Runs on the event loop. */
 final class RequestSender {
-  /** Errors that docs/commands.md says have no effect, besides those that the client knows. */
+  /**
+   * Errors that docs/using/commands.md says have no effect, besides those that the client knows.
+   */
   private static final List<String> REFUSALS =
       List.of("ERR disk full", "EXECABORT", "DIVERGED", "NOREPLICAS");
 

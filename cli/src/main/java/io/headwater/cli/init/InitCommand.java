@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The {@code init} command; docs/deployment.md describes its use. */
+/** The {@code init} command; docs/operating/deployment.md describes its use. */
 @Command(
     name = "init",
     sortOptions = false,

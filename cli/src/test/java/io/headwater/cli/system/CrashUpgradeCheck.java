@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Upgrades sites that were killed under load, so that their logs hold unapplied entries. It needs
- * an earlier release, so it runs only by the command in docs/upgrade.md.
+ * an earlier release, so it runs only by the command in docs/operating/upgrade.md.
  */
 class CrashUpgradeCheck {
   private static final String SINK = "site-b";

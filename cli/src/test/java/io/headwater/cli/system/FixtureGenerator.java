@@ -14,7 +14,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Creates this release's {@link Fixture}. It runs only when named; see docs/formats.md. */
+/**
+ * Creates this release's {@link Fixture}. It runs only when named; see docs/internals/formats.md.
+ */
 class FixtureGenerator {
   /** In each template, {@code #} is the number of the round. */
   private static final List<String> ROUND_TEMPLATES =

@@ -11,7 +11,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Follows the rolling upgrade of docs/upgrade.md under load, from this build to a later one. */
+/**
+ * Follows the rolling upgrade of docs/operating/upgrade.md under load, from this build to a later
+ * one.
+ */
 class RollingUpgradeTest {
   private static final String SINK = "site-b";
   private static final List<String> SITES = List.of(SINK, SOURCE);

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Follows docs/upgrade.md under load, with one current sink and one in the middle of a repair. It
- * needs an earlier release, so it runs only by the command on that page.
+ * Follows docs/operating/upgrade.md under load, with one current sink and one in the middle of a
+ * repair. It needs an earlier release, so it runs only by the command on that page.
  */
 class UpgradeCheck {
   private static final List<String> SITES = List.of(SOURCE, "site-b", "site-c");

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The output of {@code status}. docs/operations.md describes each field.
+ * The output of {@code status}. docs/reference/http-api.md describes each field.
  *
  * @param node the node that was asked
  * @param reachesMajority if false, {@code node} may be cut off from a site that works

@@ -3,7 +3,7 @@
  *
  * <p>{@link io.headwater.simulation.sites.SimulationRun} injects the faults that a seed selects.
  * {@link io.headwater.simulation.sites.CommitHistory} records what each site commits, and one named
- * checker per promise compares that with what clients and operators are told. docs/simulation.md
- * lists the checkers and their exemptions.
+ * checker per promise compares that with what clients and operators are told.
+ * docs/internals/testing.md lists the checkers and their exemptions.
  */
 package io.headwater.simulation.sites;

@@ -1,48 +1,7 @@
-# Architecture
+# Detailed rules of release 0.4.0
 
-```
-client ──RESP──▶ partition leader ──Raft──▶ replicas            source site
-                      │ committed changes
-                      ▼
-               bounded queue ── real-time stream ──┐
-               hash tree ────── fullsync ──────────┤ one session per partition and sink
-                                                   ▼
-client ◀──RESP── partition leader ──Raft──▶ replicas            each sink site
-```
-
-The link is the scarce resource: at 300,000 writes/s, 1 Gbit/s leaves 196 bytes per write for
-each of two sinks. So the log, the queue, the stream and fullsync all carry deltas, not values.
-
-## Modules and packages
-
-| Module | Job |
-|---|---|
-| `server` | The node. |
-| `client`, `workload` | Clients and seeded workloads for the project's tools. |
-| `local` | Local deployments and the link emulator. |
-| `bench`, `checker` | The benchmark and demo; the promise check. |
-| `cli` | `bin/headwater` and the system tests. |
-
-The packages of `server` depend only on those above them in this table.
-
-| Package | Job |
-|---|---|
-| `binary`, `runtime`, `record` | Encoding primitives; injected time and threads; keys, versions and records. |
-| `security` | Certificates, TLS contexts and users. |
-| `delta`, `hashtree` | Deltas and block signatures; the hash tree and set sketches. |
-| `transport`, `link` | Connections inside a site; paced, compressed delivery between sites. |
-| `wal`, `raft`, `storage` | The shared log; consensus; one RocksDB database and hash tree per partition. |
-| `keyspace` | The contract with commands, and the `WriteSet` of an operation or a savepoint. |
-| `collection` | Packed and paged hashes, lists, sets and sorted sets. |
-| `partition` | One replica, which `Replica` assembles. Subpackages, from the bottom: `log`, `changelog`, `scheduling`, `leader`, `repair`, `read`, `write`. |
-| `replication` | One partition across sites. Subpackages, from the bottom: `protocol`, `state`, `session`, `synchronous`, `lostwrites`, `stream`, `fullsync`, `takeover`, `migration`, `backup`. |
-| `command`, `script`, `forwarding` | Redis commands and their replies; the Lua sandbox; forwarded writes. |
-| `resp`, `frontend` | The request parser and reply output; [the client port](#the-client-port). |
-| `backup` | Copies of a replica's files to and from a backup directory. |
-| `config`, `cluster`, `admin`, `node` | Configuration; metadata and site operations; HTTP; assembly. |
-
-Consensus, partitions, replication, the link and the control plane do no I/O of their own. They
-get a clock, schedulers, a disk and a network, and the [simulation](simulation.md) runs the same classes.
+The manual's [architecture](../../docs/internals/architecture.md) and [replication](../../docs/internals/replication.md) pages give the outline that a newcomer needs.
+This entry has the thresholds, special cases and reasons below that outline, which a change to one of these mechanisms must respect.
 
 ## The client port
 
@@ -61,10 +20,6 @@ Each subpackage of `frontend` depends only on those above it. `frontend` itself 
 An event loop parses a request, and `ClientSession` runs it at once or queues its task. Once the loop has read all its
 sockets, `Dispatcher` submits the queued tasks, takes the finished ones and lets each connection write its replies.
 All timeouts read an injected clock.
-
-To add a command on keys, add a row to a class in `command`. To add one that needs the connection or the node, register it
-in an `addCommands` method, which `ServerState` calls with its services. Add its flags to `CommandFlags`;
-`ValkeyDifferentialTest` compares them with Valkey's.
 
 ## Inside a site
 
@@ -120,7 +75,7 @@ the rate limit. A nearly full record cache compresses all but its hottest record
 checksums, and after an interruption it sends only the files that the receiver lacks. An intact replica that is
 behind the retained log is updated in place: it sends the highest version of each hash tree leaf, and receives the later keys and
 8 bytes for each other key. If over a quarter of the data has changed, or an older key differs, it receives the files.
-A [backup](backup.md) is such a transfer into a directory. A restore transfers the files back to every replica, and one log entry
+A backup is such a transfer into a directory. A restore transfers the files back to every replica, and one log entry
 then makes them its database.
 
 **Reads** are linearizable at leaders and followers, at sinks too. A read waits for a read index
@@ -160,14 +115,14 @@ the rest. Each cost class of a node runs one write and a few reads at a time.
 Under load the consensus loop polls its sockets and sleeps between, so neither a packet nor another thread wakes it. Until its thread is 75% busy, it also
 runs the client loops; a node below six cores has no others. Writes wait once, for the next batch of the partition workers. One worker runs that batch and then
 the followers' entries of up to 100 ms; others join while it is behind or blocked. Batches are 0.5 ms apart with spare CPUs, and 4 ms on busy ones.
-The loops and the log request short time slices from Linux. Threads can be [pinned](configuration.md#pinning-threads).
+The loops and the log request short time slices from Linux. Threads can be pinned.
 
 ## Versions and sessions
 
 A record's version is `(epoch, sequence)`, assigned by the source partition. No clock orders
 anything. An *epoch* is a period with one source. A *position* is a version taken as a point in the source's log.
 
-A partition's *history* is a tree. Each epoch is a branch that continues each [slot group](#fullsync) from one
+A partition's *history* is a tree. Each epoch is a branch that continues each slot group from one
 position, its *fork*. So every group has one path through the tree, its *lineage*, and two states of a group are
 compared by the last position that their lineages share. The history is part of every session, promise and backup.
 
@@ -188,7 +143,7 @@ before it transfers leadership, so its successor reports a current lag.
 Each node batches the packets of all its partitions into frames and sends them to one node of the
 other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s hands over to a replica that has it.
 
-When an acknowledgement is 200 ms overdue, the node probes the paths through each other site. At 450 ms it [takes one](operations.md#routing) that has answered since, and its sessions resume there.
+When an acknowledgement is 200 ms overdue, the node probes the paths through each other site. At 450 ms it takes one that has answered since, and its sessions resume there.
 A source's sinks that share a first hop share its bytes: a statement that has just crossed the connection becomes a reference.
 
 ## Real-time stream
@@ -217,7 +172,7 @@ connection, after an overflow, in a new epoch, or when repairing a backlog is ch
    base record. Otherwise it adds its record or, if that would congest the reverse direction, block signatures. The source caches these
    and the deltas for its other sink, in 1/64 of `node.memory`, and pins those that requested repairs need.
 3. It sends each key once, as a delta against what the sink holds, followed by the group's hash.
-4. If the hash differs, a [diverged](#divergence) sink lists its own changes from its index. Otherwise the source sends sketches of the differing parts,
+4. If the hash differs, a diverged sink lists its own changes from its index. Otherwise the source sends sketches of the differing parts,
    whose size depends only on the number of differences. They scan both sites, and find damage and whatever an index
    has trimmed. A part whose keys, sketch or reply would exceed a bound at either
    site is split, down to single records.
@@ -259,7 +214,7 @@ Tombstones are not hashed. In a new epoch, one outside the source's history ther
 record, so the hashes differ until the source's state has replaced it.
 
 If a repair replaces a state that the source's history lacks, its entry also stores that state whole. After the publication,
-background entries [list](lost-writes.md) these keys. A key that must be quarantined is refused from the publication on: reads get `DIVERGED`,
+background entries list these keys. A key that must be quarantined is refused from the publication on: reads get `DIVERGED`,
 scans omit it, and scripts on its slot and forwarded commands are refused. `DBSIZE` counts its record. Groups without such keys pay nothing.
 
 ## Lag
@@ -287,14 +242,14 @@ the client once the slot is complete through that position. These packets, and t
 
 ## Synchronous keys
 
-A write of a [synchronous key](guarantees.md#synchronous-keys) is committed and streamed like any other, but skips the batch intervals. Only its reply waits, for
+A write of a synchronous key is committed and streamed like any other, but skips the batch intervals. Only its reply waits, for
 an acknowledgement of a voter that has no gap in its slot group. Its log entry also stores which groups have unconfirmed writes, and from which position.
 So every replica and later leader can hold back a read that has seen a later version of such a key.
 
 ## Takeover
 
 Histories are never merged. A promotion copies the most advanced state of each slot group, and then forks.
-Whatever lies outside the result is [listed](lost-writes.md). [The model](../model/README.md) checks these rules.
+Whatever lies outside the result is listed. [The model](../../model/README.md) checks these rules.
 
 | Invariant | Meaning |
 |---|---|
@@ -321,7 +276,7 @@ Whatever lies outside the result is [listed](lost-writes.md). [The model](../mod
 6. **Fork.** One log entry per partition publishes the copies and appends the branch. Writes and expiry start afterwards.
 
 A candidate copies from one donor and position at a time. Its request names the groups and the last position that each shares
-with the donor. The donor runs [fullsync](#fullsync) without a stream, and stores nothing. The candidate *holds* each group
+with the donor. The donor runs fullsync without a stream, and stores nothing. The candidate *holds* each group
 whose hash is equal, durably, so after a leader change, restart or cut at either site it requests only the others.
 
 After an interruption, each partition has either forked or only promised. A sink that is exactly at the fork continues its
@@ -355,7 +310,7 @@ The source changes the list of members by one site at a time, and a site takes t
 Sites send each other their promise, known epochs and members at each change and every 5 s. They accept an epoch only from a member, or if a majority has promised it.
 Until a majority of the others has stored a site's addition, its sessions are *joining*: it stores the positions that it has shown, and serves nothing.
 A site's *incarnation* is the random identifier of its metadata. The source records it, with the last epoch in which the site was an exact copy
-without a quarantined key, and decides by both whether it [admits](operations.md#learners) that site after a loss of its disks.
+without a quarantined key, and decides by both whether it admits that site after a loss of its disks.
 
 ### Divergence
 
@@ -385,3 +340,213 @@ An epoch whose writes the lineages cut short or omit has a window, on its source
 Marks carry these records to all sinks, so no change of source or of membership drops a window. `loss_window` spans
 those that no earlier promotion has reported as closed. An open window of a site that was removed before the
 promotion is reported apart from it.
+
+## Weights of slow nodes
+
+A severe delay sets the weight to 0 after 8 s. Others lower it only while the node's own load does not explain them, and shed at most a quarter of a replica set's weight, or one node's.
+They take 8 s too, but 20 s under load with more data than `node.memory`, because a new leader then reads the disk.
+
+The weight rises by 0.25 after every 10 s without such a delay; with more data than memory, after 3 minutes and then every minute. Each rise that must be undone doubles the wait, up to 12 minutes.
+
+## Rebooted nodes
+
+A rebooted node cannot tell its disk from an older copy, so it counts toward a majority only once its peers confirm it:
+
+| State of a partition's other replicas | The node counts again |
+|---|---|
+| They form a majority | Once it has caught up |
+| They needed it for a majority, it stopped on SIGTERM and no other did in the 30 s before, and they have kept running | Once it has reached them. It waits for those nodes even without a reboot. |
+| Any other, as after a power loss of the site | Once all replicas run |
+
+## Admission of learners
+
+| The learner | It is admitted |
+|---|---|
+| Was reset | At once. |
+| Is new | Once it is a member, and all members that have ever been admitted have confirmed the source's epoch. After a failover, that includes the lost source until you remove it. |
+| Has lost its disks | Once all other members have confirmed the source's epoch. **So a refilled sink serves nothing while another member is unreachable.** If that member is lost, remove it. |
+| The same, after a forced promotion, a restore or a change of the members, if it had not caught up since that and since the current source's promotion. A new site that was not admitted before a forced promotion or a restore counts too, unless all sites answered and were empty. | After that and `sink reset NAME --yes`. |
+| The same, and another member has lost its disks too, or no majority has stored the last change of the members | After that and `sink reset NAME --yes --force`. |
+
+## The drain of a promotion
+
+| `drain` | The source | Writes can be lost |
+|---|---|---|
+| `drained` | Stopped accepting writes and handed over all of them. | No |
+| `unreachable`, `interrupted` | Was silent for 2 s, or 0.5 s with the link down; from the start, or during the drain. Time in which its data was arriving does not count. After a pause or an election at this site, the count restarts and takes 4 s. | Yes |
+| `not_source`, `source_lost_data` | Answered, but is in another epoch, or has lost writes that its sinks hold. | Yes |
+| `skipped` | Was not drained, because of `--force`. If it answers, it stops at once and its writes are copied. | Unless it answers |
+
+If the source is reachable but cannot be drained, `promote` fails, and no delayed request of it moves the source later. That happens
+if the sink is not streaming or lags by more than 5 s, if a source partition has no leader, if the source refuses its connections, as during an upgrade, or if the drain takes
+more than 5 s. Wait and repeat the command, or add `--force`.
+
+## Other sites in a restore
+
+| Another site | What happens |
+|---|---|
+| A sink, paused or not, or a former source | Its newer slot groups are copied. If a failover has lost writes that the backup holds, the restored site lists them as lost writes. |
+| A sink in a fullsync | The same, with the state that each of its slot groups had completed. |
+| A learner: an empty, seeded or reset site | It must answer, but supplies data only if the other sites are no majority. One that has lost its disks can need `sink reset` afterwards. |
+| A site that does not answer within 10 s | The promotion is refused, and changes no site. Bring that site back, or pass `--ignore-site NAME`. When an ignored site returns, it lists its newer keys as lost writes, and answers `DIVERGED` for those that it has served as a sink. If it may be in a later epoch than the answering sites, pass that number as `--above-epoch`; otherwise that epoch can replace the restored one. |
+| A site that dials this one, or that the backup or a marker directory lists, but that the configuration lacks | The restore is refused before it loads anything. Add the site with `sink add` or in `[[replication.sites]]`. Pass `--ignore-site NAME` if it is lost, or if you restore into a separate deployment. |
+| A removed site that the configuration still lists | It stays removed if the other sites know that. Unless they are a majority, it must answer or be ignored, because it may have been added again. If no site has kept its data, it is a sink again. |
+| A site of another deployment | It must be ignored, unless it has only followed a `create` without writes. Either way it refuses the restored source until `sink reset NAME --yes`. |
+| A working source | The promotion is refused, and the restored site follows that source as a sink. `--force` replaces the source, and also does without all members that do not answer. |
+
+The later epoch is ahead, whatever it holds. So a backup of a site that was promoted in a drill wins against the sinks of the original source, which then list and
+quarantine their writes since. In a slot group of which no state after a failover has survived, the writes that this failover lost return, from the backup or from the former source.
+
+## Groups of lost writes
+
+Keys that no lost transaction wrote are groups of their own. A write that also reads another key is a transaction. Commands that a connection pipelines on one slot can count as one transaction.
+
+| The site | A group is |
+|---|---|
+| Was the source, and its queue holds all lost writes of the partition, at most 16 MiB with 65,536 keys in transactions | The transactions that share keys, directly or through others |
+| Was a sink, or its queue has overflowed or holds more | The keys of one slot that any lost transaction wrote |
+| Stored them in release 0.1.0 | All lost keys of one slot |
+| May lack the tombstone of a lost delete: they exceeded `replication.tombstone_max_bytes`, or a repair followed the fork | All lost keys of one slot; refused if a transaction wrote one of them |
+
+A key has changed if the new history has written or deleted it since the fork. A write that changed no byte
+counts too: `DEL`, `UNLINK`, `GETDEL`, `DELIFEQ`, `HDEL`, `SREM`, `ZREM`, `ZREMRANGEBY*`, `LREM` and `LTRIM` that found nothing, `SADD`, `SMOVE`
+and `ZADD` that found their members, and any expiry time that was set or is in the past. `FLUSHALL` changes every key.
+A group whose keys all have the lost values already counts as applied, and those keys then count as changed for other sites.
+
+A lost write can include the effect of an earlier transaction that the source lacks. So these keys count as changed too:
+
+- All keys whose fork a later promotion has lost.
+- All keys of a partition whose list may lack deletes: the last row under Groups. `--overwrite` can repeat a write without the delete before it.
+
+The new source keeps its tombstones until an `apply` without `--key` has run, or all lost writes of that divergence are gone. An absent key
+counts as changed once they have exceeded `replication.tombstone_max_bytes`. Every key counts as changed once they are released, after another change of
+source, if the new history contains no part of the lost write's epoch, and if it was removed as a sink: the source cannot then rule out a write that changed no byte.
+
+## Redirects after `WATCH`
+
+- Libraries repeat a transaction without its `WATCH`. So after a failed `WATCH`, the connection's next `EXEC` is aborted if it is on that slot,
+  unless `UNWATCH` or a new `WATCH` of those keys comes first. It returns a null if other keys are watched or it arrived together with the `WATCH`. Otherwise it gets `EXECABORT`, or runs if it only reads.
+  A transaction that watches keys gets `EXECABORT Transaction discarded because of: ...`
+  in place of `TRYAGAIN`, `CLUSTERDOWN` or `LOADING`; repeat it from its `WATCH`. `EXEC` also returns a null, not `MOVED`, if the leader changed after `WATCH`.
+  Until that `EXEC`, the node serves the connection's reads as a follower. The first command that it cannot serve gets `ERR`, not `MOVED` or `CLUSTERDOWN`.
+  Later ones get `ASK` in place of `MOVED`, and for `clients.stall_timeout` `TRYAGAIN` in place of `CLUSTERDOWN`, so that the library keeps its slot map.
+  A watch guards only its own connection, which some libraries do not keep.
+
+## Overload
+
+- **Pipelines get backpressure.** Each event loop admits 8 MiB of unfinished requests, shared equally among its
+  connections, and leaves the rest in their sockets. Each connection advances at the same rate.
+  A write that its client has timed out may still take effect.
+- **A client with one small request in flight is admitted at once.** Its write waits for the admitted ones.
+- **A stalled partition refuses new writes.** Once it has completed no write for 2 s, further writes are held for 2 s
+  and then get `TRYAGAIN`. A longer `clients.hold_timeout` extends both times.
+- **A connection that gets no reply times out.** After 37 to 67 s by default, its writes get `ERR unknown outcome` and its reads `ERR timeout`.
+  That includes a blocking pop or a scan whose partition is stalled, and a script without keys that has not started.
+  `PUBLISH` and `FLUSHALL` wait for their connection's timed-out commands, and get `ERR timeout` if those do not end.
+
+## Rules of the promise check
+
+Where sites forward writes, all of them write at the full rate, and each write counts as an operation of the source that ran it.
+From a promotion until a site streams again, that can be either source, so its writes count as having an unknown outcome at both.
+
+A `DIVERGED` reply or a request for `sink reset` fails the check, unless it follows a forced promotion.
+
+After each fault all sites must stream again within `--recovery-timeout`, in one pass over their status.
+Then `check` runs `verify` under load:
+
+- A difference fails the check at once. The exception is a partition with a known gap under `--small-bounds`, where a queue
+  can overflow at any time. One root hash cannot separate such a gap from a divergence in the same partition.
+- A divergence in any node's log fails the check, even if fullsync has repaired it.
+- If any partition has a known gap, `verify` is repeated. Within `--recovery-timeout`, one report must have no gap and no difference.
+- After the load has stopped, a last `verify` must find no difference, with or without a gap.
+
+A switchover whose connection ends without a reply counts as done once `status` names the new source.
+An error reply to a switchover that has committed fails the check. Gaps and lost replies appear in the
+progress output, the history and `report.json`:
+
+| Field of `report.json` | Counts |
+|---|---|
+| `verify_gaps.fault_count` | Faults after which `verify` reported a known gap |
+| `verify_gaps.verify_count` | `verify` commands that reported one |
+| `verify_gaps.differing_partition_count` | Partitions that differed, summed over those commands |
+| `lost_switchover_reply_count` | Switchovers that only `status` confirmed |
+
+## Timeouts and sampling in the benchmark
+
+**Timeouts.** A write times out after 30 s, but its node can still execute it. The generator therefore closes only
+the sending side of that connection, and the key's writes fail without being sent until the node has closed the other side.
+A proxy that closes connections early defeats this. If a key's last writes failed, the final comparison accepts the
+source's value with or without them, and requires the same value at every sink.
+
+**Lag** is the age of the oldest acknowledged write that cannot be read at a sink. The generator samples 400
+acknowledged writes per second at random (at most one in ten) and confirms each one by reading its key at each sink, so the order
+of repair does not matter. During a long cut it thins old samples evenly, and keeps at least 4,500. A
+straggler that is not among the samples is found only by the final comparison. Percentiles are taken over the
+maximum of each 100 ms, and include up to 10 ms of polling delay.
+
+**Catch-up time** runs from the heal until lag is above 2 s for the last time in the run. It includes
+about 0.5 s for the command that heals the link, and a few tenths of a second to read the remaining samples.
+
+**Status** is polled twice per second. Its lag is understated if a later read misses a write that was
+acknowledged before the time that it claimed.
+
+| Report field | Meaning |
+|---|---|
+| `link.*.bytes_per_write_per_sink` | All TCP payload from the source, divided by the writes that the phase delivered and by the sinks |
+| `link.repair` | The bytes of the catch-up per write of the cut: gross, and net of the new writes at their steady cost. Size links by the gross figure: fullsync withholds many new writes. |
+| `link.catch_up.utilization`, `link.last_tenth_utilization` | The share of the cap in use during the catch-up, and during its last tenth |
+| `link.roofline` | Computed limits of the link: the byte budget, and at the steady cost the highest write rate and the catch-up ratio of a replay |
+| `resources.phases` | For each phase: CPU seconds and bytes read by site, cores and disk growth by node, the machine's disk writes, generator CPU |
+| `resources.cpu_micros_per_write`, `cpu_micros_per_read` | All CPU time of a phase without reads, over all nodes, and of one without writes, by site |
+| `timeline.fullsync` | The fullsync of equal sites, timed by the generator |
+
+With `--limit-page-cache`, the benchmark adds a node's resident memory and the cached pages of its files ten times per second, and evicts
+files in random order until the sum is within 90% of `node.memory`. This needs Linux 6.5 and no privilege. The preload and the
+final comparison run without the limit. The load never uses the filler keys, whose values have 128 bytes, but the comparison reads them all.
+
+`bench key-count` starts one source node and one sink node with 4 GiB and 4 cores, 80 ms apart, once for each of `--keys`
+(default `400000,50000000`). During a cut it writes `--differences` (300,000) filler keys: four of six change, one is new and one is deleted.
+With `--recovery overflow`, the default, the queue overflows and the source is killed and restarted. There is no other load.
+
+It reports the time from the heal until `status` shows the sink current, each node's CPU time, read calls and bytes read, the link's bytes,
+and the ratios of the last run to the first. Then it compares every key at both sites. It accepts `--set`, `--limit-page-cache`,
+`--dir`, `--base-port`, `--launcher` and `--preloaded`.
+
+## Checkers of the simulation
+
+The checkers see every batch that any replica applies, every client reply and every operator report. They compare values:
+each write has an identity and a parent, the write that it replaced at its source, so a state *reflects* one write and its ancestors.
+A write can be acknowledged before any replica has applied it. Later operations must then observe it, and its own check waits for that batch.
+
+An *override* is a `--force`, a `sink remove`, or a rollback of all disks of a site.
+[journal/decisions/checker-exemptions.md](../decisions/checker-exemptions.md) has every exemption with its proof.
+
+| Checker | Checks | Main exemptions |
+|---|---|---|
+| `DurableLinearizableSource` | Replicas apply one sequence of writes that never shrinks. Operations are linearizable per key. A refused write never appears. | |
+| `EqualBases` | At equal log indexes, replicas have the same base for each key, and each stored patch leads to its hash. | |
+| `ExactGroups` | After every batch, each slot group holds the records that a source had at the group's position. | |
+| `NoAnswerWithoutData` | An empty or emptied site neither answers nor is ready before it is an admitted copy. | Readiness, for 2 s |
+| `Convergence` | Exactly one site accepts writes, and all others stream as voters. 2 s after the last write, every key on every replica equals the source's. No command is needed without a cause. | |
+| `MonotonicSinkReads` | What a site serves reflects what it has served as a sink: across nodes, restarts, roles and lost disks. | `lost-writes discard`, `sink reset`, the site's own rollback, its restore as the source |
+| `NoReplacedValueReturns` | A site never returns a payload that its answers had superseded, on any branch. | The same |
+| `NoRefusalWithoutForce` | No key is quarantined, and no reply is `-DIVERGED`. | After an override or a restore of the source |
+| `PromotionKeepsShownWrites` | A new epoch starts with everything that any sink has served. | After a `--force` or a rollback; a removed site, until it follows again |
+| `SynchronousWritesSurvive` | A new epoch starts with every write of a synchronous key that a client has had acknowledged or has read. Other keys need no sink. | After an override or a restore of the source |
+| `NoSilentLoss` | A site lists each record that it replaces with one of another branch, and no other. | `sink reset`; a delete whose tombstone had to be purged |
+| `LossWithinReportedWindow` | Each acknowledged write that a promoted site lacks lies in the reported window of its epoch. | An unknown epoch without a majority; a source on older disks |
+| `LosslessHandover` | Without faults, `promote` and `switchover` succeed under load and lose nothing. | |
+| `MajoritySourceWins` | An earlier forced promotion never deposes the source of a majority. | `--above-epoch`, changed or emptied members |
+| `SingleWritableSite` | While one link stays cut or sinks stay paused, exactly one site becomes writable. | Two sites; changed or emptied members |
+| `ExclusiveWriters`, `TimelyFailover` | Under automatic failover, no two sites admit writes at once, and writes resume within the timeout plus 5 s. | A `--force`; fewer than three members |
+| `EndedCommandNeverActs` | A command has an effect only while it runs. | 6 s after a timeout or a crash |
+| `AtomicTransactions` | Every state of a bank, and every read of one, has the sum 0. | `lost-writes apply --overwrite` |
+| `SafeLostWriteRecovery` | `lost-writes apply` repeats no declined write, and replaces no newer write or delete. | `--overwrite` may replace |
+| `LagNeverUnderstated` | At both ends, the sink has every write from before the reported time. It lacks at most `pending_writes`. | The source's report about a sink whose disks it cannot know to be lost or older |
+| `AvailableSource` | The newest source acknowledges writes whatever happens to links and sinks. | 5 s after a fault in its own site; 7 s after a command that changes the source, or while `promote` runs; the faults of a run with automatic failover |
+| `BoundedResources` | The queue stays within its bound. No storage snapshot leaks. | Six log entries in flight |
+| `CompleteListings` | A listing from the index of recent changes has every record with a version in its interval. | |
+| `NoLeakedPages` | In the end, each page at the source belongs to a collection. | |
+| `NoFatalError` | No exception escapes a task or an operator's command. | |
+
+`ReplicaState` is the only class through which the checkers read the server's stored formats.
