@@ -1,36 +1,46 @@
 package io.headwater.simulation.sites;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.LongStream;
 
-/** The program behind scripts/simulate. */
+/**
+ * The program behind scripts/simulate. It takes seeds from its ranges in turn, and prints its
+ * totals also if a signal stops it.
+ */
 public final class SimulationRunner {
   private static final String USAGE =
-      "usage: scripts/simulate FIRST_SEED [SEED_COUNT [THREAD_COUNT]] | scripts/simulate --trace SEED";
+      "usage: scripts/simulate FIRST_SEED[,FIRST_SEED...] [SEED_COUNT [THREAD_COUNT]] | scripts/simulate --trace SEED";
 
-  private static final int PROGRESS_INTERVAL_SEEDS = 5000;
+  private static final String NUMBER_PATTERN = "[0-9]{1,9}";
+  private static final int PROGRESS_INTERVAL_SEEDS = 500;
 
   private final SortedMap<String, Long> counts = new TreeMap<>();
+  private final SortedSet<Long> runningSeeds = new TreeSet<>();
+  private final boolean traced;
   private int failureCount;
   private int completedCount;
 
-  private SimulationRunner() {}
+  private SimulationRunner(boolean traced) {
+    this.traced = traced;
+  }
 
   public static void main(String[] arguments) {
     boolean traced = arguments.length == 2 && arguments[0].equals("--trace");
     List<String> numbers = List.of(arguments).subList(traced ? 1 : 0, arguments.length);
-    if (numbers.isEmpty()
-        || numbers.size() > 3
-        || !numbers.stream().allMatch(number -> number.matches("[0-9]{1,9}"))) {
+    if (!String.join(" ", numbers).matches("%1$s(,%1$s)*( %1$s){0,2}".formatted(NUMBER_PATTERN))) {
       System.err.println(USAGE);
       System.exit(2);
     }
-    int seedCount = numbers.size() > 1 ? Integer.parseInt(numbers.get(1)) : 1;
+    long[] firstSeeds =
+        Arrays.stream(numbers.getFirst().split(",")).mapToLong(Long::parseLong).toArray();
+    int seedCount = numbers.size() > 1 ? Integer.parseInt(numbers.get(1)) : firstSeeds.length;
     int threadCount =
         numbers.size() > 2
             ? Integer.parseInt(numbers.get(2))
@@ -39,44 +49,39 @@ public final class SimulationRunner {
       // A removed node is refused until it learns of its removal, which the tests' settings log.
       System.setProperty("org.slf4j.simpleLogger.log.io.headwater.transport.PeerSender", "off");
     }
-    var runner = new SimulationRunner();
-    runner.runSeeds(
-        Long.parseLong(numbers.getFirst()), seedCount, Math.max(1, threadCount), traced);
+    var runner = new SimulationRunner(traced);
+    Runtime.getRuntime().addShutdownHook(new Thread(runner::printTotals));
+    try (ExecutorService executor = Executors.newFixedThreadPool(Math.max(1, threadCount))) {
+      for (int index = 0; index < seedCount; index++) {
+        long seed = firstSeeds[index % firstSeeds.length] + index / firstSeeds.length;
+        executor.execute(() -> runner.runSeed(seed));
+      }
+    }
     System.exit(runner.failureCount == 0 ? 0 : 1);
   }
 
-  private void runSeeds(long firstSeed, int seedCount, int threadCount, boolean traced) {
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      LongStream.range(firstSeed, firstSeed + seedCount)
-          .forEach(seed -> executor.execute(() -> runSeed(seed, traced)));
-    }
-    // A seed that another Error ends, such as an exhausted heap, has not passed.
-    failureCount += seedCount - completedCount;
-    counts.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
-    double cpuSeconds =
-        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
-    System.out.printf(
-        "%d of %d seeds failed; %.1f CPU-seconds, %.1f seeds per CPU-second%n",
-        failureCount, seedCount, cpuSeconds, seedCount / cpuSeconds);
-  }
-
-  private void runSeed(long seed, boolean traced) {
+  private void runSeed(long seed) {
+    recordStart(seed);
     Map<String, Long> seedCounts = new TreeMap<>();
     Throwable failure = null;
     try {
       SimulationRun.runSeed(seed, traced, seedCounts);
-    } catch (AssertionError | RuntimeException thrown) {
+    } catch (Error | RuntimeException thrown) {
       failure = thrown;
     }
-    recordResult(seed, traced, seedCounts, failure);
+    recordResult(seed, seedCounts, failure);
+  }
+
+  private synchronized void recordStart(long seed) {
+    runningSeeds.add(seed);
   }
 
   private synchronized void recordResult(
-      long seed, boolean traced, Map<String, Long> seedCounts, Throwable failure) {
+      long seed, Map<String, Long> seedCounts, Throwable failure) {
+    runningSeeds.remove(seed);
     seedCounts.forEach((name, count) -> counts.merge(name, count, Long::sum));
-    if (++completedCount % PROGRESS_INTERVAL_SEEDS == 0) {
-      System.err.println(completedCount + " seeds completed");
-    }
+    long rangeSize = SimulationRun.FIRST_TAKEOVER_SEED;
+    counts.merge("seeds from " + seed / rangeSize * rangeSize, 1L, Long::sum);
     if (failure != null) {
       failureCount++;
       System.out.printf(
@@ -86,5 +91,23 @@ public final class SimulationRunner {
         failure.printStackTrace(System.out);
       }
     }
+    if (++completedCount % PROGRESS_INTERVAL_SEEDS == 0) {
+      System.err.println(formatSummary());
+    }
+  }
+
+  private synchronized void printTotals() {
+    counts.forEach((name, count) -> System.out.printf("%12d %s%n", count, name));
+    if (!runningSeeds.isEmpty()) {
+      System.out.println("stopped during the seeds " + runningSeeds);
+    }
+    System.out.println(formatSummary());
+  }
+
+  private String formatSummary() {
+    double cpuSeconds =
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    return "%d of %d seeds failed; %.1f CPU-seconds, %.2f seeds per CPU-second"
+        .formatted(failureCount, completedCount, cpuSeconds, completedCount / cpuSeconds);
   }
 }
