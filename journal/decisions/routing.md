@@ -61,6 +61,6 @@ The default runs changed no path, and the simulation shows no cost. Both real ru
 
 ## Limits
 
-- A relay that answers probes and takes packets, but drops them, is not detected. No known fault does that: a blocked encoder fills its queue, and the relay is bypassed 10 s later if the source has load.
+- Probes share their connections with the packets, but not the codecs. A relay whose decoder or encoder [stalls](../bugs/026-lossy-relay.md#after-routing) is therefore bypassed only after 5 s.
 - Two failed paths can leave a sink three hops away, and it is then disconnected.
 - A return to the direct path restarts the sessions too, which adds about 0.6 s to the lag.

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site "a" sends to fewer sites than it has sinks, over links of 8 Mbit/s in simulated time. */
@@ -132,11 +133,18 @@ class RelayTreeTest {
     assertThat(isRelayed()).isFalse();
   }
 
-  @Test
-  void bypassesARelayThatAnswersProbesButPassesNoPacketOn() {
-    sites.stallThread("b1", "link-encode-c", Duration.ofMinutes(10));
-    new LinkLoad(sites, 4000).startSender("a1", "c", Traffic.STREAM).bytesPerSecond = 100_000;
-
+  @ParameterizedTest
+  @CsvSource({
+    "link-encode-c, 100000",
+    "link-encode-c, 500",
+    "link-decode-a, 100000",
+    "link-decode-a, 500"
+  })
+  void bypassesARelayThatAnswersProbesButPassesNoPacketOn(
+      String stalledThread, int bytesPerSecond) {
+    sites.stallThread("b1", stalledThread, Duration.ofMinutes(10));
+    new LinkLoad(sites, 4000).startSender("a1", "c", Traffic.STREAM).bytesPerSecond =
+        bytesPerSecond;
     simulator.runUntil(() -> !isRelayed(), Duration.ofSeconds(15));
 
     simulator.runFor(Duration.ofSeconds(60));

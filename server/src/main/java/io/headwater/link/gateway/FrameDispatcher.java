@@ -5,6 +5,7 @@ import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.gateway.LinkProtocol.RouteProbe;
 import io.headwater.link.pacing.RelayCredit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +20,12 @@ import java.util.function.Consumer;
  * own link if they are for a third site. Thread-safe.
  */
 final class FrameDispatcher {
+  /**
+   * Probes bypass the codecs, so a relay passes none on while its decoder or encoder has been busy
+   * with one frame for this long.
+   */
+  static final long CODEC_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final NodeContext node;
   private final Map<String, OutboundLink> links;
   private final PacketRouter router;
@@ -58,8 +65,9 @@ final class FrameDispatcher {
     } else if (lastHop) {
       receiver.accept(true);
     } else {
-      OutboundConnection connection = getLink(route.destinationSite()).findConnection();
-      if (connection != null) {
+      OutboundLink secondHop = getLink(route.destinationSite());
+      OutboundConnection connection = secondHop.findConnection();
+      if (connection != null && !secondHop.isEncoderStalled()) {
         connection.relayProbe(probe, receiver);
       }
     }

@@ -94,6 +94,11 @@ final class FramePump {
     return connection.getUndecodedFrameCount() >= SLOW_DECODER_FRAME_COUNT;
   }
 
+  boolean isEncoderStalled() {
+    return encoding
+        && node.clock().getNanoTime() - lastFrameNanos >= FrameDispatcher.CODEC_TIMEOUT_NANOS;
+  }
+
   /** Starts to encode the next frame if it is due. */
   void pumpFrames() {
     if (closed || suspended || encoding) {

@@ -46,6 +46,7 @@ final class InboundConnection {
   private long frameStartNanos;
   private long undecodedBytes;
   private int undecodedFrameCount;
+  private long decodeStartNanos;
   private boolean sentSinceTick;
   private boolean closed;
 
@@ -125,6 +126,11 @@ final class InboundConnection {
   }
 
   private void handleProbe(RouteProbe probe) {
+    if (!probe.route().destinationSite().equals(handshake.gatewaySite())
+        && undecodedFrameCount > 0
+        && node.clock().getNanoTime() - decodeStartNanos >= FrameDispatcher.CODEC_TIMEOUT_NANOS) {
+      return;
+    }
     dispatcher.dispatchProbe(
         handshake.senderSite(),
         probe,
@@ -164,7 +170,9 @@ final class InboundConnection {
     chunks = new ArrayList<>();
     assembledBytes = 0;
     undecodedBytes += chargedBytes;
-    undecodedFrameCount++;
+    if (undecodedFrameCount++ == 0) {
+      decodeStartNanos = node.clock().getNanoTime();
+    }
     site.decodeScheduler()
         .execute(
             () -> {
@@ -176,6 +184,7 @@ final class InboundConnection {
   private void releaseFrame(long chargedBytes) {
     undecodedBytes -= chargedBytes;
     undecodedFrameCount--;
+    decodeStartNanos = node.clock().getNanoTime();
     sendStatus(Status.NO_ARRIVAL);
   }
 

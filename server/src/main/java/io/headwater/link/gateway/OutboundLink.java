@@ -205,6 +205,10 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     return pump == null ? null : pump.getConnection();
   }
 
+  boolean isEncoderStalled() {
+    return pump != null && pump.isEncoderStalled();
+  }
+
   Duration getDialPeriod() {
     return dialer.getPeriod();
   }
