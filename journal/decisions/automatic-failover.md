@@ -14,7 +14,7 @@ Safety then does not depend on the promotion at all, and `model/lease.pml` lets 
 | Question | Rejected | Chosen |
 |---|---|---|
 | Who remembers a grant | The metadata leader, in memory. Each change of leader then costs a wait of 7.5 s, and a deposed leader keeps granting. | The metadata stores the holder, and a grant is a linearizable read. A renewal writes nothing. |
-| When the wait starts | At the promise. It would follow the timeout: 17.5 s. | After half a lease of silence, the vote is suspended. The source's next request undoes that. |
+| When the wait starts | At the promise. It would follow the timeout: 17.5 s. | After 0.3 leases of silence, the vote is suspended. The source's next request undoes that. |
 | A switchover | A release message from the source, which can be lost or overtake a renewal | The candidate's answers prove which sites are fenced, and its requests carry that. |
 | Many source nodes | Each asks every site: 80 reads of the metadata per second at 40 nodes | Each asks the coordinator, whose next round serves all of them. |
 | Learners | No vote. One cut would then stop writes during a refill. | A site without a stored vote waits 7.5 s, and then votes. |
@@ -43,3 +43,28 @@ With all rules, it finds no violation in 33 million states (two promotions, thre
 An independent test with five sites found that concurrent candidacies can all withdraw, and leave the sites with different promises, whose ballots never formed a majority.
 Each promise also restarted the silence, so the outage counted toward `failover_max_lag`. Both now refer to the last epoch that is not withdrawn.
 The simulation did not reproduce that race in twelve timings, so no test is known to fail without this change.
+
+## A sink's coordinator changes
+
+In seed 632000064, the leader of a sink's partition 0 moved 10 s after the cut. Only that node had counted the silence, so its successor began again at 0.
+After an expiry, the same move made the whole outage count as lag, and `failover_max_lag` then refused the failover for good. The suspected abstention for a busy link played no part.
+
+| Option | Verdict |
+|---|---|
+| Tell every node of each request | 40 messages per second in a site of 40 nodes |
+| The former coordinator passes its count on | Exact after a move, but useless after a crash |
+| Every node counts from the stored suspension of the vote | Chosen. Any request would have ended it, so the count is a lower bound. |
+
+A change before the suspension still costs the time that has passed. The suspension therefore comes after 0.3 leases instead of 0.5, which limits that to 1.5 s.
+An unnecessary one costs two writes of the metadata, and the next request is granted all the same.
+
+## A sink that was down
+
+A long outage of a sink before the loss of the source blocks nothing. But if a sink that the majority needs *starts* more than `failover_max_lag` after that loss, no site takes over, and `status` says so.
+This is a limit. Compare two runs in which B last heard the source five minutes ago, and C has just started:
+
+1. The source and C both failed five minutes ago. A failover to B loses nothing.
+2. B was cut off, and the source wrote with C's leases until both failed a moment ago. C stored none of those writes. A failover loses five minutes.
+
+B and C have the same disks and messages in both, because a renewal writes nothing. Only a stored wall-clock time would differ, and a reboot is when that clock is least reliable.
+`AutomaticFailoverTest` has both the early and the late start.

@@ -298,7 +298,7 @@ The lease alone excludes two writers, whatever promotes a site. Each site stores
 |---|---|
 | Each source node times the lease from its own request. | No delay lengthens it. |
 | A grant follows a linearizable read of the vote. | A deposed metadata leader grants nothing. |
-| A site suspends its vote after half a lease of silence, and moves it 1.5 leases later. A site without a vote waits as long. | The wait overlaps the timeout, and covers clock drift and lost disks. |
+| A site suspends its vote after 0.3 leases of silence, and moves it 1.5 leases later. A site without a vote waits as long. | The wait overlaps the timeout, and covers clock drift and lost disks. |
 | A vote moves at once if all partitions of its holder have promised a later epoch than its last grant. A lease counts only from the site's last fork. | A switchover does not wait, and a delayed release frees no later grant. |
 | A request counts as contact only if the sender has had a recent reply. Candidates send requests too. | A one-way cut ends in a failover, and a long copy does not. |
 
