@@ -444,6 +444,95 @@ source, if the new history contains no part of the lost write's epoch, and if it
   That includes a blocking pop or a scan whose partition is stalled, and a script without keys that has not started.
   `PUBLISH` and `FLUSHALL` wait for their connection's timed-out commands, and get `ERR timeout` if those do not end.
 
+## Limits of connections
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Messages that a subscriber has not read | 16 MiB. Once client memory is half used, a connection's equal share of that half; from five eighths, 8 KiB | The node closes the connection. |
+| Pattern | 1 KiB | `ERR pattern of ...` |
+| Inline request | 64 KiB | Protocol error |
+| Connections per node | 10,000, or fewer under a low limit on open files | `ERR max number of clients reached`; in a large burst, a closed connection |
+| Unanswered requests per connection | 4,096 | The node stops reading the connection. |
+| Unfinished requests per event loop (two cores), counting 4 KiB extra each | 8 MiB | The node stops reading connections that hold an equal share or more. |
+| Requests and unsent replies per connection | 64 MiB | The node stops reading the connection. |
+| The same over all connections | A quarter of the Java heap, at least 160 MiB | From half of it, pipelines shrink to 8 KiB. From five eighths, larger commands wait and then get `TRYAGAIN`; smaller ones still run. |
+| No progress in reading replies or in sending a large request | 30 to 60 s | The node closes the connection. |
+
+An oversized request is refused as soon as its header arrives, and the connection stays usable. A
+protocol error or an HTTP request closes the connection after the earlier replies. A client that
+writes a whole pipeline before it reads must keep the pipeline's replies below 64 MiB.
+
+## Blocking pops
+
+- Once the node has noticed that the connection is closing, no pop starts, and the commands behind a waiting pop or `WAIT` are discarded.
+  A node that stops ends the wait with `TRYAGAIN`. So does pipelined input behind the pop, once such input fills a third of the node's `clients.total_memory`.
+- They are writes, so a sink needs forwarding. Waiting there sends nothing over the link.
+- Waiting pops of one key rewrite at most 32 MiB at a time, and the others follow in order. At a sink, one that has not reached the source 2 s after its timeout gets `TRYAGAIN`.
+
+## Batches of forwarded writes
+
+- A connection has one batch per slot in flight, of up to 256 commands or 512 KiB. Different slots do not wait for each other.
+- An argument of 128 bytes or more travels as a delta against the sink's value of its key if that halves it.
+  If the source's value has changed meanwhile, the argument is sent whole, in a second round trip.
+- A reply above 4 KiB takes a second round trip, because the sink reserves its memory before the write runs. Replies travel whole.
+- A forwarded command or transaction, and its reply, may have 20 MiB each. They count toward the sink's
+  client memory. A source node holds at most an eighth of its heap for them, or one larger request; beyond that, sinks retry.
+
+## Disk faults
+
+| Situation | What happens |
+|---|---|
+| Corrupt or unreadable data file | A read, a compaction, the scrub or `tree rebuild` finds the damage. That one replica is copied from another node; until that starts, `status` shows `corrupt_file`. Its old files stay in `store/PARTITION/damaged` until the new copy is complete and verified. With `cluster.replication_factor = 1`, a node refuses to start if it cannot open a replica. |
+| Corrupt or unreadable log entry | A replica that needs the entry gets a snapshot instead. A leader that has not applied it hands over. While no other replica can supply a snapshot, the read is repeated. |
+| A log segment returns `EIO` at the start | The node starts on a new log and is `recovering` until the leaders have refilled it. It keeps the old segments until then. If they become readable while a partition still has no leader, the node exits with 1 within 10 s, and its next start uses them. So a transient error on every node loses nothing; do not run `override-recovery` while it may end. The start fails if the new log is unreadable too. |
+| Full disk | Below `storage.min_free_bytes` the node hands over its partitions and refuses writes to those that no other node can take. It still stores what other leaders and the source replicate, so it keeps counting toward a majority. With no space left it stops confirming writes, and the other replicas continue without it. It catches up by itself when space returns. Below the limit, it compacts a partition once 1% of its bytes are deleted. That needs free space for its queue, and for 512 MiB or a 16th of the partition. |
+| Failing or hung disk | When a write of the store or the log fails, as under a quota, or a thread of the write path is blocked for 5 s, the node hands over its partitions. `status` shows the cause as `write_failure`, under a quota also `disk_full`, and the node's `/readyz` is 503. The store retries every second, and the node recovers without a restart. It exits with 1 if a sync of the log fails, or after 30 s of `EIO` from a log write. |
+
+## Memory, open files and compactions
+
+The node's total budget, at least `128MiB`. A third is the Java heap. Storage gets what remains after a sixteenth for network buffers and 320 MiB for the JVM, and at least 32 MiB. **Under load a node needs 512 MiB plus 1 MiB per replica**, so `768MiB` with 256 replicas; it can exceed a smaller budget. Every node must be able to apply the largest writes, so the heap may always grow to 640 MiB, plus 64 MiB per other node of the site and 32 MiB per other site. Storage yields that much, down to 300 MiB. Such writes can take a smaller node to about 1.3 GiB in a site of three, so allow it 1.5 GiB in a container limit.
+
+A node divides its limit on open files (`ulimit -n`), which must be at least 512. The store gets half of it up to 5,120, or a quarter if that is more, and the JVM and
+the log 160. The rest is for connections, and each port closes those beyond its share.
+
+| Limit | Client connections | Admin connections | Connections from other nodes |
+|--:|--:|--:|--:|
+| 1,024 | 116 | 44 | 88 |
+| 4,096 | 602 | 256 | 472 |
+| 20,000 | 10,112 | 256 | 2,048 |
+
+The node refuses to start with a limit below 40 per replica (80 with more than 256 replicas), and reopens data files on demand below 8,000 per replica.
+`node remove` is refused if it would take a running node below that limit. Leave room for the replicas that a node gets from dead nodes.
+A replica of 9 GB has up to 700 files and needs a limit of 2,800; with 640, an uncached read took a third more CPU time. If the store has fewer than 36 descriptors per replica, it compacts more often.
+If the client share is below `max_connections`, the node logs both numbers when it starts.
+
+Overwritten records stay until they add 30 to 70% to their slot group, a 64th of a partition, which is then rewritten. Up to 512 MiB of a partition's newest files
+do not count yet. So a partition of 9 GB takes 1.3 to 1.4 times the space of its live data. A node runs one compaction per eight `cores`, and with a backlog up to one per core.
+Leave 512 MiB free for each, or a 32nd of a partition if that is more.
+The store deletes obsolete files at 128 MiB/s, or at twice its write rate, and at once while they exceed 1.5 times the live files.
+
+Compactions never stop writes. While a replica's compactions are behind, its writes are throttled: to 256 MiB/s at a
+`node_compaction_pressure` of 1, and gradually down to 4 MiB/s at 2.
+
+## Changes of the members
+
+The command returns once a majority of the remaining members has stored it. After 5 s without one, or 20 s if a majority is connected, it fails, although the site stays removed; a failover before then undoes the removal.
+
+Each change of the members waits until a majority has stored the previous one and has promised the source's epoch. The source of two sites can remove the other
+without that promise. `--force` waits for nothing, so the unreachable sites can then have a source of their own, which lacks what an added site has served.
+
+## Import
+
+Each key is read
+in one transaction and written in one. A collection above 16 MiB is instead scanned into a temporary key, which is then renamed; after an interruption, that key expires in an hour. If the server refuses transactions above `maxmemory`, the expiry time is read before and after the value.
+
+The import fails if a server restarts or fails over, which it detects by `run_id`. It also fails, and names the slot,
+if a slot is in migration at its start or end. Near `maxmemory`, it reads smaller batches.
+Keys in other databases, slots that moved or keys that were evicted during the import, and a server without `run_id` are warnings with the same exit
+code. `--json` reports `imported_count`, `skipped_count`, `vanished_count` (deleted or expired during
+the import), `warnings`, and the first 1,000 `skipped_keys`. Expiry times are exact from Redis 7; with
+older servers they are later by up to the latency of a request.
+
 ## Rules of the promise check
 
 Where sites forward writes, all of them write at the full rate, and each write counts as an operation of the source that ran it.
