@@ -18,8 +18,6 @@ Entries with one of these marks concern a design that has been deleted:
 
 ## Decisions
 
-[Detailed rules of release 0.4.0](decisions/detailed-rules.md) has the thresholds and special cases of all subsystems.
-
 ### Storage
 
 - [Storage layout: base records, patches and a record cache](decisions/storage-layout.md)
@@ -136,24 +134,26 @@ Entries with one of these marks concern a design that has been deleted:
 - [A restore is a learner and a promotion](decisions/restore-as-promotion.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [TLS, identities and credentials](decisions/security.md)
+- [Progress of a fullsync and of a replay](decisions/catch-up-progress.md)
+- [Detailed rules of release 0.4.0](decisions/detailed-rules.md)
 
 ### Tests and benchmarks
 
 - [Three-site simulation](decisions/simulation.md)
 - [Extending the simulation](decisions/extended-simulation.md)
 - [Faults that the checkers missed](decisions/missed-faults.md)
-- [Failures known from other systems](decisions/known-failure-scenarios.md)
 - [What the checkers exempt, and why](decisions/checker-exemptions.md)
 - [The link emulator](decisions/link-emulator.md)
 - [Benchmark method](decisions/benchmark-method.md)
 - [A benchmark at the target's key count](decisions/benchmark-slice.md)
+- [Failures known from other systems](decisions/known-failure-scenarios.md)
 
 ## Measurements
 
-- [Timings of single commands](measurements/command-timings.md)
 - [Baseline](measurements/baseline.md)
 - [Bytes per missed write, by catch-up method](measurements/catch-up-bytes.md)
 - [Catch-up runs on separate machines](measurements/catch-up-runs.md)
+- [Timings of single commands](measurements/command-timings.md)
 - [Comparison with release 0.3.0](measurements/comparison-with-0.3.0.md)
 - [What the fixes of 0.3.0 cost](measurements/cost-of-fixes.md)
 - [Outages with the default memory and partition count](measurements/default-size-outage.md)

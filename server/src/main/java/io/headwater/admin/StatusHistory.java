@@ -75,8 +75,11 @@ final class StatusHistory {
 
   private synchronized void addSample(SiteStatus status, long timeMillis, long nanos) {
     var sample = new Sample(timeMillis, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
-    addLag(sample, status.site(), status.upstream());
-    status.sinks().forEach(sink -> addLag(sample, sink.name(), sink.progress()));
+    // A node in a minority only ages its last figures.
+    if (status.reachesMajority()) {
+      addLag(sample, status.site(), status.upstream());
+      status.sinks().forEach(sink -> addLag(sample, sink.name(), sink.progress()));
+    }
     Map<LinkId, SiteStatus.Link> links = new HashMap<>();
     for (SiteStatus.Node node : status.nodes()) {
       if (node.report() != null) {

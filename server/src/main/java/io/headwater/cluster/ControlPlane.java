@@ -199,7 +199,7 @@ public final class ControlPlane {
                 controller::computeDocument,
                 collector::computeDocument));
     scrubs = new ScrubScheduler(context, node);
-    var procedures = new Procedures(context, metadata, discovery, scrubs, node);
+    var procedures = new Procedures(context, metadata, discovery, scrubs, collector, node);
     procedures.registerHandlers(server);
     supervisor.registerHandlers(server, procedures::getControl);
     var dataOperations =

@@ -152,7 +152,7 @@ final class OutboundSession {
 
   double getRepairedFraction() {
     return phase instanceof Streaming streaming
-        ? streaming.stream.getGaps().getCoverage().getCurrentFraction()
+        ? streaming.stream.getGaps().getRepairedFraction()
         : 0;
   }
 

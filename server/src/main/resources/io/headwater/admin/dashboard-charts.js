@@ -35,7 +35,7 @@ function renderChart(id, status, samples, getValues, units) {
   }
   const spanMillis = Math.max(MIN_CHART_SPAN_MILLIS, lastSample.time_millis - samples[0].time_millis);
   const startMillis = lastSample.time_millis - spanMillis;
-  const peak = Math.max(1, ...samples.flatMap(sample => Object.values(getValues(sample))));
+  const peak = Math.max(units[units.length - 1][0], ...samples.flatMap(sample => Object.values(getValues(sample))));
   const [factor] = selectUnit(peak, units);
   const magnitude = factor * 10 ** Math.floor(Math.log10(peak / factor));
   const maximum = magnitude * ([1, 2, 4, 6, 8].find(step => step * magnitude >= peak) ?? 10);

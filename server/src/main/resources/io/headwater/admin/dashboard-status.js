@@ -4,6 +4,7 @@
 /**
  * @typedef {{state: string, cause: string, lag_seconds: number, complete_through: string,
  *   fullsync_progress: number, replay_progress?: number, pending_writes?: number, queue_bytes?: number,
+ *   queue_overflow_count?: number,
  *   lag_cause?: string, link_mbps?: number, required_link_mbps?: number, catch_up_seconds?: number,
  *   lost_write_count: number, conflict_count: number, quarantined_key_count: number,
  *   waiting?: {cause: string}}} Progress
@@ -25,6 +26,7 @@
  */
 
 const SERIES_COLOR_COUNT = 4;
+const MAX_OUTAGE_ALERT_COUNT = 3;
 
 /** @type {(status: SiteStatus) => Link[]} */
 const listLinks = status => status.nodes.flatMap(node => node.links ?? []);
@@ -67,8 +69,12 @@ function createSourceCard(status) {
   const className = getSeriesClass(status, status.source);
   if (status.role !== "source") {
     const linked = listLinks(status).some(link => link.site === status.source && link.connected);
+    // If this site has all its leaders, the partitions that do not stream are the source's.
+    const degraded = status.lag_cause === "partition_unavailable" && status.unavailable_partitions.length === 0;
     return createCard(className, `${status.source} · source`,
-        linked ? createBadge("ok", "connected") : createBadge("error", "not connected"),
+        !status.reaches_majority ? createBadge("neutral", "unknown")
+        : !linked ? createBadge("error", "not connected")
+        : degraded ? createBadge("error", "not streaming") : createBadge("ok", "connected"),
         [`Epoch ${status.epoch}`, "as known to this site"], []);
   }
   const badge = status.accepting_writes ? createBadge("ok", "accepting writes")
@@ -107,7 +113,7 @@ function createSinkCard(status, name, sink, rows) {
           ["The link delivers", formatQuantity((sink.link_mbps ?? 0) * 1e6, BIT_RATES)]] : []),
         ...(sink.catch_up_seconds ? [["Current in about", formatQuantity(Math.ceil(sink.catch_up_seconds), SECONDS)]] : [])]);
   if (sink.state === "fullsync") {
-    card.append(...createProgressBar("Fullsync", sink.fullsync_progress, "of the key space has no gap"));
+    card.append(...createProgressBar("Fullsync", sink.fullsync_progress, "of the key space is repaired"));
   } else if (sink.replay_progress !== undefined) {
     card.append(...createProgressBar("Replay", sink.replay_progress, "of the backlog is confirmed"));
   }
@@ -149,7 +155,8 @@ function renderSites(status) {
   const sinkCards = status.role === "source"
     ? status.sinks.map(sink => createSinkCard(status, sink.name, sink, [
       ["Pending writes", sink.pending_writes === undefined ? "unknown" : formatCount(sink.pending_writes)],
-      ["Queue", formatSum(status, formatQuantity(sink.queue_bytes ?? 0, BYTES))]]))
+      ["Queue", formatSum(status, formatQuantity(sink.queue_bytes ?? 0, BYTES))],
+      ...(sink.queue_overflow_count ? [["Overflows of partition queues", formatCount(sink.queue_overflow_count)]] : [])]))
     : [createSinkCard(status, status.site, status,
         [["Keys", formatSum(status, formatCount(status.key_count))], ...describeSite(status)])];
   setChildren("sites", createSourceCard(status), ...sinkCards,
@@ -211,21 +218,44 @@ function describeUnresolvedKeys(status, field, label) {
       .map(site => `${site.name} holds ${formatCount(site.count)} keys of unresolved ${label}. Run "headwater lost-writes list" there.`);
 }
 
+/**
+ * Nodes with the same fault share one line.
+ * @type {(status: SiteStatus) => string[]}
+ */
+function describeNodeFaults(status) {
+  const nodesByAlert = Map.groupBy(status.nodes.filter(node => !isBeyondView(status, node)), node => findNodeFault(node)?.alert);
+  return [...nodesByAlert].flatMap(([alert, nodes]) => !alert ? []
+    : nodes.length === 1 ? [`${nodes[0].name} ${alert}.`]
+    : [`Each of these ${nodes.length} nodes ${alert}: ${nodes.map(node => node.name).join(", ")}.`]);
+}
+
+/**
+ * A cause names the nodes that it waits for, so a large site can have dozens.
+ * @type {(status: SiteStatus) => string[]}
+ */
+function describeOutages(status) {
+  const outages = status.outages.toSorted((first, second) => second.partitions.length - first.partitions.length);
+  const omittedCount = outages.slice(MAX_OUTAGE_ALERT_COUNT).flatMap(outage => outage.partitions).length;
+  const prefix = status.reaches_majority ? "" : `As seen by ${status.node}, `;
+  return [
+    ...outages.slice(0, MAX_OUTAGE_ALERT_COUNT).map(outage => `${prefix}${outage.partitions.length} partitions: ${outage.cause}.`),
+    ...(omittedCount > 0 ? [`${prefix}${omittedCount} more partitions have other causes, which "headwater status" lists.`] : []),
+  ];
+}
+
 /** @type {(status: SiteStatus) => void} */
 function renderAlerts(status) {
   const unavailableCount = status.unavailable_partitions.length;
   const errors = new Set([
     ...(status.reaches_majority && unavailableCount > 0
       ? [`${unavailableCount} of ${status.partition_count} partitions have no leader that answers.`] : []),
-    ...(status.reaches_majority ? status.outages : []).map(outage => `${outage.partitions.length} partitions: ${outage.cause}.`),
-    ...status.nodes.flatMap(node => {
-      const fault = findNodeFault(node);
-      return fault && !isBeyondView(status, node) ? [`${node.name} ${fault.alert}.`] : [];
-    }),
+    ...describeOutages(status),
+    ...describeNodeFaults(status),
     ...listLinks(status).flatMap(link =>
       link.failure?.kind === "handshake_refused" ? [`${link.site} refuses connections: ${link.failure.cause}.`] : []),
   ]);
   const warnings = [
+    ...(status.role === "source" && status.waiting ? [`${status.site}: ${status.waiting.cause}.`] : []),
     ...(status.draining ? ["Writes are refused because a switchover is in progress."] : []),
     ...(status.failure_tolerance === 0 && status.max_failure_tolerance > 0
       ? [`${status.partition_failure_tolerances.filter(count => count === 0).length} partitions stop if one more replica fails.`] : []),
@@ -237,7 +267,7 @@ function renderAlerts(status) {
   ];
   setChildren("alerts",
       ...(status.reaches_majority ? [] : [createElement("p", "error",
-          `${status.node} cannot reach most of its peers, so its view may be wrong: the site may be working without it.`,
+          `${status.node} cannot reach most of its peers, so its view may be wrong: either they are down, or the site works without it.`,
           ...suggestOtherNodes(status))]),
       ...[...errors].map(text => createElement("p", "error", text)),
       ...warnings.map(text => createElement("p", "warning", text)));

@@ -11,6 +11,8 @@
 const REFRESH_PERIOD_MILLIS = 1000;
 const REFRESH_TIMEOUT_MILLIS = 3000;
 const LOOKUP_TIMEOUT_MILLIS = 20000;
+/** Key.MAX_BYTES. The server closes the connection of a far larger request before it has been sent. */
+const MAX_KEY_BYTES = 64 << 10;
 const HOT_KEY_PERIOD_MILLIS = 5000;
 const HOT_KEY_COUNT = 10;
 const MAX_SAMPLE_COUNT = 900;
@@ -21,16 +23,26 @@ let sampleHistory = {start_millis: 0, next_index: 0, samples: []};
 let lastRefresh;
 let lookupCount = 0;
 
+/** A response with an error status. Its message continues a sentence whose subject is the node. */
+class RefusalError extends Error {}
+
 /** @type {(path: string, options?: RequestInit) => Promise<any>} */
 async function fetchJson(path, options = {signal: AbortSignal.timeout(REFRESH_TIMEOUT_MILLIS)}) {
   // Unlike a relative URL, location.origin never holds credentials, which fetch rejects.
   const response = await fetch(location.origin + path, options);
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.error);
+  if (response.status === 401) {
+    throw new RefusalError("refuses the user name or password. Reload the page to sign in again");
   }
-  return body;
+  if (!response.ok) {
+    const {error} = await response.json().catch(() => ({error: `HTTP status ${response.status}`}));
+    throw new RefusalError(`refuses the request: ${error}`);
+  }
+  return response.json();
 }
+
+/** @type {(subject: string, error: unknown) => string} */
+const describeFailure = (subject, error) =>
+  `${subject} ${error instanceof RefusalError ? error.message : "does not answer"}.`;
 
 /** @type {() => Promise<SampleHistory>} */
 async function fetchHistory() {
@@ -58,13 +70,13 @@ function renderPage(status) {
 function renderFailure(error) {
   document.body.className = "stale";
   if (!lastRefresh) {
-    setChildren("alerts", createElement("p", "error", `This node does not answer (${error}).`));
+    setChildren("alerts", createElement("p", "error", describeFailure("This node", error)));
     return;
   }
   const {status, time} = lastRefresh;
   renderNodes(status, true);
   setChildren("alerts", createElement("p", "error",
-      `${status.node}, which serves this page, does not answer (${error}). The figures are from ${time} UTC.`,
+      describeFailure(`${status.node}, which serves this page,`, error), ` The figures are from ${time} UTC.`,
       ...suggestOtherNodes(status)));
 }
 
@@ -89,30 +101,52 @@ async function refreshHotKeys() {
       : createElement("table", "", createRow("th", ["Requests/s", "Key"]), ...keys.slice(0, HOT_KEY_COUNT)
           .map(({key, requests_per_second: rate}) => createRow("td", [formatCount(Math.ceil(rate)), key]))));
   } catch (error) {
-    setChildren("hot-keys", createElement("p", "note", String(error)));
+    setChildren("hot-keys", createElement("p", "note", describeFailure("This node", error)));
   }
   setTimeout(refreshHotKeys, HOT_KEY_PERIOD_MILLIS);
 }
 
+/** @type {(site: string) => boolean} */
+function isBehindFullLink(site) {
+  const status = lastRefresh?.status;
+  return status !== undefined && (status.lag_cause === "link_full"
+      || listLinks(status).some(link => link.site === site && link.connected && link.saturated));
+}
+
+/**
+ * A tombstone equals an absent key, as in the command "key".
+ * @type {(sites: KeyEntry[]) => HTMLElement[]}
+ */
+function createEqualityBadge(sites) {
+  const records = new Set(sites.flatMap(({key}) => key ? [key.checksum ? `${key.checksum} ${key.version}` : ""] : []));
+  return records.size > 1 ? [createBadge("warning", "sites differ")]
+    : sites.every(({key}) => key) ? [createBadge("ok", "equal at all sites")] : [];
+}
+
 /** @type {(entry: KeyEntry) => HTMLElement} */
 const createVersionRow = ({site, key}) => createRow("td", !key
-  ? [site, "–", createBadge("error", "no answer")]
+  ? [site, "–", isBehindFullLink(site) ? createBadge("warning", "no answer; the link is full") : createBadge("error", "no answer")]
   : [site, key.source ? "source" : "sink", key.serving ? key.state : `${key.state}, not served`, key.version,
     key.checksum, key.record_bytes, key.complete_position, key.expires_at].map(value => String(value ?? "–")));
 
 /** @type {(key: string) => Promise<HTMLElement[]>} */
 async function fetchKeyResult(key) {
+  const keyBytes = new TextEncoder().encode(key);
+  if (keyBytes.length > MAX_KEY_BYTES) {
+    return [createElement("p", "note",
+        `The key has ${formatCount(keyBytes.length)} bytes; the limit is ${formatCount(MAX_KEY_BYTES)}.`)];
+  }
   try {
-    const keyBase64 = btoa(Array.from(new TextEncoder().encode(key), byte => String.fromCharCode(byte)).join(""));
+    const keyBase64 = btoa(Array.from(keyBytes, byte => String.fromCharCode(byte)).join(""));
     /** @type {{sites: KeyEntry[]}} */
     const {sites} = await fetchJson("/v1/key/sites",
         {method: "POST", body: JSON.stringify({key_base64: keyBase64}), signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MILLIS)});
-    return [createElement("p", "note", `${key} at ${formatTime(Date.now())} UTC`),
+    return [createElement("p", "note", `${key} at ${formatTime(Date.now())} UTC `, ...createEqualityBadge(sites)),
       createElement("table", "",
           createRow("th", ["Site", "Role", "State", "Version", "Checksum", "Bytes", "Complete position", "Expires"]),
           ...sites.map(createVersionRow))];
   } catch (error) {
-    return [createElement("p", "note", String(error))];
+    return [createElement("p", "note", describeFailure("This node", error))];
   }
 }
 
@@ -126,6 +160,7 @@ async function lookUpKey(event) {
   // Replies can arrive out of order.
   if (lookupNumber === lookupCount) {
     setChildren("key-result", ...result);
+    getElement("key-result").scrollIntoView({block: "nearest"});
   }
 }
 

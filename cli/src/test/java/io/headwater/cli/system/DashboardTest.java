@@ -6,6 +6,7 @@ import static io.headwater.cli.system.TestDeployment.awaitCondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.headwater.client.AdminClient;
 import io.headwater.local.LocalNode;
@@ -47,12 +48,13 @@ class DashboardTest {
     new ExpectedData(deployment.getClient(SOURCE)).writeKeys(createKeys("key", 4321), 2000);
     openDashboard(SOURCE);
     browser.awaitText("#sites", "disconnected", "accepting writes", "Pending writes 4,321 ");
+    browser.awaitText("#sites", "Overflows of partition queues");
     browser.callPage("waitForSelector", "#lag-chart .series-1");
 
     // At this rate the fullsync outlasts the timeout of the wait.
     deployment.runLocal("link", "set", "--link-mbps=0.4");
     deployment.runLocal("link", "heal");
-    browser.awaitText("article:has(progress)", "sink fullsync", "% of the key space has no gap");
+    browser.awaitText("article:has(progress)", "sink fullsync", "% of the key space is repaired");
   }
 
   @Test
@@ -67,6 +69,7 @@ class DashboardTest {
       load.stop();
     }
     browser.awaitText("#sites", "% of the backlog is confirmed", "Current in about");
+    lookUpKey("absent", "site-a source absent", "site-b sink absent");
   }
 
   @Test
@@ -82,11 +85,17 @@ class DashboardTest {
             .parseJson()
             .requiredAt("/sites/0/version")
             .asText();
-    lookUpKey("kept", "site-a source present " + version, "site-b sink present " + version);
+    lookUpKey(
+        "kept",
+        "equal at all sites",
+        "site-a source present " + version,
+        "site-b sink present " + version);
+    lookUpKey("k".repeat(300_000), "The key has 300,000 bytes; the limit is 65,536.");
 
     deployment.runLocal("link", "cut");
     data.writeKeys(createKeys("lost", 100), 10);
     lookUpKey("lost:1", "site-a – no answer", "site-b sink absent");
+    assertThat(browser.getText("#key-result")).doesNotContain("equal");
     deployment.runOnSite("kill", SOURCE);
     deployment.runAdmin(SINK, "promote", "--yes").assertSuccess();
     browser.awaitText(
@@ -166,6 +175,8 @@ class DashboardTest {
     browser.awaitText("#alerts", "site-a-1 cannot reach most of its peers");
     browser.awaitText("#sites", "source unknown", "unknown keys");
     assertThat(browser.getText("main")).doesNotContain("refusing", "unreachable", "no leader");
+    browser.awaitText(
+        "#alerts", "As seen by site-a-1, 6 partitions: waiting for site-a-2, site-a-3");
     deployment.runLocal("node", "reconnect", "site-a-1");
 
     deployment.runLocal("node", "pause", "site-a-1");
@@ -185,29 +196,18 @@ class DashboardTest {
     deployment.start(2, 1, FEW_PARTITIONS);
     var admin = new AdminClient(getAdminAddress(SOURCE));
     awaitCondition().until(() -> admin.getJson("/v1/history").required("samples").size() > 1);
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    deployment.registerResource(() -> server.stop(0));
+    HttpServer server = startServer();
     for (String path : List.of("/", "/v1/status", "/v1/history")) {
-      byte[] body =
+      addResponse(
+          server,
+          path,
+          200,
           admin
               .getText(path)
               .replace("site-", "<i>site</i>-")
               .replace("\"cause\":\"", "\"cause\":\"<i>cause</i>")
-              .replaceAll("\"(corrupt_file|draining)\":false", "\"$1\":true")
-              .getBytes(UTF_8);
-      server.createContext(
-          path,
-          exchange -> {
-            exchange
-                .getResponseHeaders()
-                .set("Content-Type", path.equals("/") ? "text/html" : "application/json");
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-          });
+              .replaceAll("\"(corrupt_file|draining)\":false", "\"$1\":true"));
     }
-    server.start();
 
     browser.callPage("goto", "http://127.0.0.1:" + server.getAddress().getPort());
     browser.awaitText("#sites", "<i>site</i>-b · sink", "<i>cause</i>");
@@ -217,6 +217,79 @@ class DashboardTest {
 
     server.removeContext("/v1/status");
     browser.awaitText(".stale #alerts", "does not answer");
+  }
+
+  @Test
+  void reportsASourceWithoutAMajority() throws IOException {
+    deployment.start(2, 3, FEW_PARTITIONS);
+    openDashboard(SOURCE);
+    browser.awaitText("#lag-legend", "site-b ");
+    deployment.runLocal("node", "kill", "site-a-2", "site-a-3");
+
+    openDashboard(SINK);
+    browser.awaitText("#sites", "site-a · source not streaming");
+    openDashboard(SOURCE);
+    browser.awaitText("#alerts", "6 partitions: waiting for site-a-2, site-a-3");
+    // The legend has a value only if the last sample has one.
+    awaitCondition()
+        .untilAsserted(() -> assertThat(browser.getText("#lag-legend")).isEqualTo("site-b"));
+  }
+
+  @Test
+  void combinesTheAlertsOfALargeSiteAndNamesARefusal() throws IOException {
+    deployment.start(1, 1, FEW_PARTITIONS);
+    var admin = new AdminClient(getAdminAddress(SOURCE));
+    var status = (ObjectNode) admin.getJson("/v1/status");
+    for (int index = 2; index <= 40; index++) {
+      status
+          .withArray("nodes")
+          .addObject()
+          .put("name", "site-a-" + index)
+          .put("client_address", "")
+          .put("reachable", index > 14);
+      status
+          .withArray("outages")
+          .addObject()
+          .put("cause", "waiting for site-a-" + index)
+          .withArray("partitions")
+          .add(index);
+    }
+    HttpServer server = startServer();
+    addResponse(server, "/", 200, admin.getText("/"));
+    addResponse(server, "/v1/history", 200, admin.getText("/v1/history"));
+    addResponse(server, "/v1/status", 200, status.toString());
+
+    browser.callPage("goto", "http://127.0.0.1:" + server.getAddress().getPort());
+    browser.awaitText(
+        "#alerts",
+        "Each of these 13 nodes does not answer: site-a-2, site-a-3,",
+        "36 more partitions have other causes");
+    assertScript("document.querySelectorAll('#alerts p').length === 5");
+
+    server.removeContext("/v1/status");
+    addResponse(server, "/v1/status", 401, "");
+    browser.awaitText(".stale #alerts", "refuses the user name or password");
+  }
+
+  private HttpServer startServer() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    deployment.registerResource(() -> server.stop(0));
+    server.start();
+    return server;
+  }
+
+  private static void addResponse(HttpServer server, String path, int statusCode, String body) {
+    server.createContext(
+        path,
+        exchange -> {
+          exchange
+              .getResponseHeaders()
+              .set("Content-Type", path.equals("/") ? "text/html" : "application/json");
+          exchange.sendResponseHeaders(statusCode, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
   }
 
   private void assertRefreshKeepsSelectionAndAlert() throws IOException {

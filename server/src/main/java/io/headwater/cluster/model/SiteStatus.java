@@ -8,6 +8,7 @@ import io.headwater.replication.state.UnresolvedWrite;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -77,7 +78,8 @@ public record SiteStatus(
    *
    * @param completeThrough the start of 1970 if it is unknown for some partition
    * @param laggingPartitions the partitions whose lag exceeds 2 s
-   * @param fullsyncProgress the share of the key space without a gap, from 0 to 1
+   * @param fullsyncProgress the share of the key space that has no gap or whose repairs have been
+   *     sent, from 0 to 1; below 1 during a fullsync
    * @param replayProgress the confirmed share of a shrinking backlog, from 0 to 1, or null
    */
   public record Progress(
@@ -204,6 +206,7 @@ public record SiteStatus(
    * @param corruptFile this and the next four are those of {@link io.headwater.storage.StoreStatus}
    * @param outages the node's replicas that know no leader
    * @param ledPartitions the partitions that the node leads
+   * @param replayPeakWrites by sink, the largest backlog that the node has seen in a running replay
    */
   public record NodeReport(
       String version,
@@ -222,6 +225,7 @@ public record SiteStatus(
       long metadataRevision,
       List<Outage> outages,
       List<LedPartition> ledPartitions,
+      Map<String, Long> replayPeakWrites,
       List<Link> links) {}
 
   /**

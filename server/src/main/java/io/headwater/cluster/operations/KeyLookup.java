@@ -6,6 +6,7 @@ import io.headwater.cluster.operations.DataOperations.KeyRequest;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.rpc.RemoteCalls;
 import io.headwater.replication.KeyVersion;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,9 @@ public final class KeyLookup {
 
   private static final Procedure<KeyRequest, KeyVersion> GET_KEY_VERSION =
       new Procedure<>("get_key_version", KeyRequest.class, KeyVersion.class);
+
+  /** On a full link, a request waits behind the stream. A link that is down fails it at once. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -52,7 +56,7 @@ public final class KeyLookup {
           for (var site : metadata.getDirective().remoteSites()) {
             entries.add(
                 remoteCalls
-                    .callSite(site.name(), GET_KEY_VERSION, request)
+                    .callSite(site.name(), GET_KEY_VERSION, request, TIMEOUT)
                     .thenApply(key -> new Entry(site.name(), key.orElse(null))));
           }
           return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))

@@ -49,6 +49,7 @@ public final class Procedures {
   private final MetadataGroup metadata;
   private final MetadataDiscovery discovery;
   private final ScrubScheduler scrubs;
+  private final StatusCollector collector;
   private final LocalNode node;
 
   public Procedures(
@@ -56,11 +57,13 @@ public final class Procedures {
       MetadataGroup metadata,
       MetadataDiscovery discovery,
       ScrubScheduler scrubs,
+      StatusCollector collector,
       LocalNode node) {
     this.context = context;
     this.metadata = metadata;
     this.discovery = discovery;
     this.scrubs = scrubs;
+    this.collector = collector;
     this.node = node;
   }
 
@@ -155,6 +158,7 @@ public final class Procedures {
         metadata.getDocument().revision(),
         listLeaderlessPartitions(),
         listLedPartitions(),
+        collector.getReplayPeaks(),
         node.getLinks());
   }
 

@@ -1,8 +1,11 @@
 package io.headwater.cluster.status;
 
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a catch-up that depend on what this node has seen since it began. */
@@ -20,13 +23,30 @@ final class CatchUpTracker {
         sink, minimumCount, state == State.STREAMING ? (_, next) -> next : Math::min);
   }
 
-  /** Returns the confirmed share of the largest backlog, or null unless a replay has reduced it. */
-  @Nullable Double measureReplay(String sink, LagForecaster.Backlog backlog) {
+  Map<String, Long> getPeakWriteCounts() {
+    return new TreeMap<>(peakWriteCounts);
+  }
+
+  /**
+   * Returns the confirmed share of the largest backlog, or null unless a replay has reduced it. A
+   * restarted node has missed that backlog, so the peaks of all {@code nodes} count.
+   */
+  @Nullable Double measureReplay(
+      String sink, State state, LagForecaster.Backlog backlog, List<SiteStatus.Node> nodes) {
+    // The backlog omits the partitions that do not stream.
+    if (state != State.STREAMING) {
+      return null;
+    }
     if (!backlog.replayLags()) {
       peakWriteCounts.remove(sink);
       return null;
     }
     long peakCount = peakWriteCounts.merge(sink, backlog.replayWriteCount(), Math::max);
+    for (SiteStatus.Node node : nodes) {
+      if (node.report() != null) {
+        peakCount = Math.max(peakCount, node.report().replayPeakWrites().getOrDefault(sink, 0L));
+      }
+    }
     return backlog.replayWriteCount() < peakCount
         ? 1 - (double) backlog.replayWriteCount() / peakCount
         : null;

@@ -36,8 +36,13 @@ public final class LagReports {
       String cause,
       @Nullable Double requiredLinkMbps,
       @Nullable Double catchUpSeconds,
-      @Nullable Double replayProgress) {
-    static final Report NONE = new Report(null, "", null, null, null);
+      @Nullable Double replayProgress,
+      @Nullable Double fullsyncProgress) {
+    static final Report NONE = new Report(null, "");
+
+    Report(@Nullable LagCause lagCause, String cause) {
+      this(lagCause, cause, null, null, null, null);
+    }
 
     /** Returns the sink's {@code own} view with this diagnosis of its source. */
     Progress applyTo(Progress own) {
@@ -79,7 +84,10 @@ public final class LagReports {
           own.completeThrough(),
           own.slowestPartition(),
           own.laggingPartitions(),
-          own.fullsyncProgress(),
+          // A sink alone counts only the ranges whose comparison has ended.
+          own.state() == State.FULLSYNC && fullsyncProgress != null
+              ? Math.max(own.fullsyncProgress(), fullsyncProgress)
+              : own.fullsyncProgress(),
           replayProgress,
           new Diagnosis(
               lagCause,
@@ -135,7 +143,7 @@ public final class LagReports {
     }
     return faults.isEmpty()
         ? Report.NONE
-        : new Report(LagCause.SINK_DISK_FULL, String.join("; ", faults), null, null, null);
+        : new Report(LagCause.SINK_DISK_FULL, String.join("; ", faults));
   }
 
   /** Reports each lag or fault in {@code status}, and once more when it has ended. */
@@ -156,7 +164,8 @@ public final class LagReports {
               progress.cause(),
               diagnosis.requiredLinkMbps(),
               diagnosis.catchUpSeconds(),
-              progress.replayProgress()),
+              progress.replayProgress(),
+              progress.state() == State.FULLSYNC ? progress.fullsyncProgress() : null),
           period);
     }
     if (metadata.getDirective().findRemoteSite(status.source()) != null) {
@@ -171,6 +180,7 @@ public final class LagReports {
         new Report(
             reader.readNullable(input -> input.readEnum(LagCause.values())),
             reader.readString(),
+            readFigure(reader),
             readFigure(reader),
             readFigure(reader),
             readFigure(reader));
@@ -209,7 +219,7 @@ public final class LagReports {
         "%d partitions of %s have no leader"
                 .formatted(status.unavailablePartitions().size(), status.site())
             + (silentNodes.isEmpty() ? "" : "; no answer from " + String.join(", ", silentNodes));
-    return new Report(LagCause.PARTITION_UNAVAILABLE, cause, null, null, null);
+    return new Report(LagCause.PARTITION_UNAVAILABLE, cause);
   }
 
   private void sendReport(String site, Report report, Duration period) {
@@ -236,6 +246,7 @@ public final class LagReports {
         .writeNullable(report.requiredLinkMbps(), LagReports::writeFigure)
         .writeNullable(report.catchUpSeconds(), LagReports::writeFigure)
         .writeNullable(report.replayProgress(), LagReports::writeFigure)
+        .writeNullable(report.fullsyncProgress(), LagReports::writeFigure)
         .toByteArray();
   }
 

@@ -52,6 +52,9 @@ public final class StatusAggregator {
       LagReports.Received lagReports,
       boolean lacksLease) {}
 
+  /** A fullsync that has repaired every partition may still wait for the site's admission. */
+  private static final double MAX_UNFINISHED_PROGRESS = 0.9999;
+
   private final String siteName;
   private final String nodeName;
   private final SiteMetadata document;
@@ -297,7 +300,10 @@ public final class StatusAggregator {
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
       // Until its stream starts, a partition in a fullsync does not know its gap.
-      boolean isGapUnknown = partitionState == State.FULLSYNC && progress.repairedFraction() == 1;
+      boolean isGapUnknown =
+          partitionState == State.FULLSYNC
+              && progress.repairedFraction() == 1
+              && !progress.cause().equals(LoadingCause.AWAITING_ADMISSION.getDescription());
       repairedSum += isGapUnknown ? 0 : progress.repairedFraction();
       if (partitionState == State.STREAMING) {
         replayWriteCount += getPendingWrites(partition, remoteSite);
@@ -324,8 +330,10 @@ public final class StatusAggregator {
             Instant.ofEpochMilli(completeThroughMillis),
             slowestPartition,
             laggingPartitions,
-            repairedSum / partitionCount,
-            catchUps.measureReplay(remoteSite, observation.backlog()),
+            Math.min(
+                repairedSum / partitionCount,
+                state == State.FULLSYNC ? MAX_UNFINISHED_PROGRESS : 1),
+            catchUps.measureReplay(remoteSite, state, observation.backlog(), nodes),
             forecaster.diagnoseLag(remoteSite, observation));
     return isSource
         ? remoteReport.applyFaultTo(measured)

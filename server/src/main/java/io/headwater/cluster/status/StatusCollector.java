@@ -20,6 +20,7 @@ import io.headwater.replication.state.WriteLease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,11 @@ public final class StatusCollector {
   /** Returns the status of the last refresh, or null before the first. */
   public @Nullable SiteStatus getLastStatus() {
     return lastStatus;
+  }
+
+  /** Returns the largest backlog that this node has seen in each running replay, by sink. */
+  public Map<String, Long> getReplayPeaks() {
+    return catchUps.getPeakWriteCounts();
   }
 
   /** Stores the current promotion report, which the partitions forget when they become sinks. */

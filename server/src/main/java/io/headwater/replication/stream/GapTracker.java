@@ -33,6 +33,9 @@ public final class GapTracker {
     private final Version completePosition;
     private RangePhase phase;
 
+    /** The leaves before that of the last repair that was sent in key order. */
+    private int sentLeafCount;
+
     /** Where the first skip during this range began. */
     private @Nullable Version interruptedAt;
 
@@ -57,6 +60,9 @@ public final class GapTracker {
 
     public void setPhase(RangePhase newPhase) {
       phase = newPhase;
+      if (newPhase instanceof RangePhase.Repairing(Key lastSentKey) && lastSentKey != null) {
+        sentLeafCount = lastSentKey.getLeaf() - leaves.start();
+      }
     }
   }
 
@@ -86,6 +92,20 @@ public final class GapTracker {
 
   public Coverage getCoverage() {
     return coverage;
+  }
+
+  /**
+   * Returns the share of the leaves that have no gap or whose repairs have been sent. It is below 1
+   * while there is a gap.
+   */
+  public double getRepairedFraction() {
+    int sentLeafCount =
+        Arrays.stream(activeRanges)
+            .filter(range -> range != null && isActive(range))
+            .distinct()
+            .mapToInt(range -> range.sentLeafCount)
+            .sum();
+    return coverage.getCurrentFraction() + (double) sentLeafCount / Key.LEAF_COUNT;
   }
 
   /** Returns the position after which the stream has passed every change. */

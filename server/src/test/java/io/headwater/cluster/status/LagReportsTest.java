@@ -15,7 +15,7 @@ class LagReportsTest {
   @ParameterizedTest
   @EnumSource(names = {"PAUSED", "LINK_DOWN", "PARTITION_UNAVAILABLE"})
   void reportOfStoppedStreamAppliesOnlyToDisconnectedSink(LagCause reportedCause) {
-    var report = new LagReports.Report(reportedCause, "the stream has stopped", null, null, null);
+    var report = new LagReports.Report(reportedCause, "the stream has stopped");
     Progress streaming = createProgress(State.STREAMING, LagCause.SINK_SLOW);
     Progress repairing = createProgress(State.FULLSYNC, LagCause.FULLSYNC);
     Progress disconnected = createProgress(State.DISCONNECTED, LagCause.PARTITION_UNAVAILABLE);
