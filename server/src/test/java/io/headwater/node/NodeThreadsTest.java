@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.HdrHistogram.Recorder;
+import org.HdrHistogram.SingleWriterRecorder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +33,7 @@ class NodeThreadsTest {
   @Test
   void slowWritesLowerTheBackgroundRate() {
     var metrics = new ClientMetrics();
-    Recorder writeMicros = metrics.getWriteLatencies().createRecorder();
+    SingleWriterRecorder writeMicros = metrics.getWriteLatencies().createRecorder();
     var fatalError = new CompletableFuture<Throwable>();
     try (var threads = new NodeThreads(createConfig(), metrics, null, fatalError::complete)) {
       ThrottledBackgroundExecutor executor = threads.getBackgroundExecutor();

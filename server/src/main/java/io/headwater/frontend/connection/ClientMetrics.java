@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
+import org.HdrHistogram.SingleWriterRecorder;
 
 /** Counters and latencies of the client port. Thread-safe. */
 public final class ClientMetrics {
@@ -41,7 +41,11 @@ public final class ClientMetrics {
 
   /** Microseconds from receiving a command that ran on a partition to having its result. */
   public static final class Latencies {
-    private final List<Recorder> recorders = new ArrayList<>();
+    private final List<SingleWriterRecorder> recorders = new ArrayList<>();
+
+    /** For each recorder, the histogram to reuse. A new one would grow on the event loop. */
+    private final List<Histogram> lastIntervals = new ArrayList<>();
+
     private final Histogram total = new Histogram(SIGNIFICANT_DIGITS);
     private final Histogram recent = new Histogram(SIGNIFICANT_DIGITS);
 
@@ -77,9 +81,11 @@ public final class ClientMetrics {
     }
 
     /** Returns a recorder for one thread, so that threads share no cache lines. */
-    public synchronized Recorder createRecorder() {
-      recorders.add(new Recorder(SIGNIFICANT_DIGITS));
-      return recorders.getLast();
+    public synchronized SingleWriterRecorder createRecorder() {
+      var recorder = new SingleWriterRecorder(SIGNIFICANT_DIGITS);
+      recorders.add(recorder);
+      lastIntervals.add(recorder.getIntervalHistogram());
+      return recorder;
     }
 
     private synchronized void takeSample() {
@@ -91,8 +97,9 @@ public final class ClientMetrics {
     }
 
     private void collectValues() {
-      for (Recorder recorder : recorders) {
-        Histogram interval = recorder.getIntervalHistogram();
+      for (int index = 0; index < recorders.size(); index++) {
+        Histogram interval = recorders.get(index).getIntervalHistogram(lastIntervals.get(index));
+        lastIntervals.set(index, interval);
         unsampled.add(interval);
         unpolled.add(interval);
       }

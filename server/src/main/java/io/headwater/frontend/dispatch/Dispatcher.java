@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import org.HdrHistogram.Recorder;
+import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +26,8 @@ public final class Dispatcher implements ConnectionLoop {
   final NodeServices node;
   private final Scheduler scheduler;
   private final StallDetector stallDetector;
-  private final Recorder readLatencies;
-  private final Recorder writeLatencies;
+  private final SingleWriterRecorder readLatencies;
+  private final SingleWriterRecorder writeLatencies;
   final SlotTraffic.Recorder slotTraffic;
   private final Runnable turnTask = this::runTurn;
 
