@@ -55,6 +55,44 @@ Three alternating runs against 0.3.0, with 10 s each. The new build also has sto
 separated, and in the spike every partition thread batched, whereas the product requires six tasks per interval.
 [One worker](one-worker.md) has since replaced these threads and timers.
 
+## Bursts and slow reads
+
+**Problem.** [Write p99 after a catch-up](../measurements/comparison-with-0.3.0.md) was 16 ms, against 12 with release 0.3.0. A log of the factor showed it at 2 from the heal on.
+The last seconds of a repair, and the compiler's work, count toward the phase after it, so that phase had the p99 of the longest intervals.
+On [separate machines](../measurements/where-the-time-goes.md), by contrast, reads waited 30 ms for a CPU, while each node still sent 9,000 packets/s, most of them to its four peers.
+
+A temporary build read the intervals from a file. Each row is 4 s of one run on 32 AMD EPYC cores, in this order, with a closed-loop probe. CPU time includes the reads and the compiler.
+The host withheld CPUs at times, so only the packet counts are precise.
+
+| Write batch; poll; sync; round, ms | Write p50; p99, ms | Read p50; p99, ms | µs per write; of that the event loop | TCP segments/s, clients included | Stolen cores |
+|---|---|---|---|--:|--:|
+| **Source of `quick`, in the cut** | | | | | |
+| 1; 0.125; 0.25; by load | 2.2; 6.2 | 1.1; 3.4 | 288; 117 | 99,000 | 0.2 |
+| 1; 0.25; 1; by load | 2.8; 6.9 | 1.4; 4.2 | 234; 98 | 96,000 | 0.2 |
+| 2; 0.5; 2; 1 | 5.8; 22 | 2.0; 7.1 | 223; 78 | 75,000 | 3.6 |
+| 4; 1; 4; 1 | 9.6; 21 | 2.9; 8.7 | 216; 80 | 69,000 | 4.7 |
+| **Five nodes, 37,500 writes/s and 62,500 reads/s** | | | | | |
+| 4; 1; 4; 1 | 6.8; 12 | 1.8; 4.0 | 134; 61 | 105,000 | 0 |
+| 4; 1; 4; 2 | 9.1; 15 | 3.6; 7.1 | 156; 59 | 79,000 | 0.2 |
+| 6; 1.5; 6; 3 | 13; 22 | 4.9; 11 | 153; 53 | 70,000 | 0.1 |
+| 4; 1; 4; 1 | 7.5; 13 | 2.1; 5.1 | 182; 77 | 103,000 | 0.2 |
+| 4; 1; 4; 2 | 10; 20 | 3.9; 7.6 | 167; 63 | 78,000 | 1.1 |
+
+- **A factor above 1 now needs 20 s of load that asks for it.** It adds about 4 ms to a write and saves under a tenth of the CPU time, which a burst does not repay.
+- **Rounds grow to 2 ms while the factor is above 1 and read p99 above 10 ms**, in proportion to it. That saves a quarter of all packets. A node that meets the latency limit is never slowed by it.
+- **The source's higher CPU time in `quick` is the price of its write p50**, which is half that of 0.3.0. Syncs take 51 instead of 17 µs per write, and polls and messages 117 instead of 78.
+  No row is cheaper at the same latency, and the target of 3 ms leaves no margin, so this stays.
+
+| Not built or not kept | Reason |
+|---|---|
+| Longer rounds by utilization alone | They would add 3 ms to reads in a catch-up that is otherwise within 10 ms. |
+| Delayed TCP acknowledgements | A peer connection already has one per two messages. Only one connection for both directions would remove that third of the packets, and it changes the protocol. |
+| Sampling the counters of `CLUSTER SLOT-STATS` | They and the hot keys were thought to take 9% of a pipelined `GET`. A profile with exact frames shows 3.2% and 0.7%. Buffering the additions left 2.7%: the cache miss is on the request, which its reply needs anyway. |
+
+The latency histograms took 1.9% of that `GET`. With one writer each, and reused instead of regrown every 100 ms, they take 0.8%.
+
+**Sites of 40 nodes** with one to five zones start with eight replica sets, so a node exchanges Raft messages with four peers and hosts 30 to 34 of 256 partitions. Its batches are those of five nodes with 32 partitions.
+
 ## Waiting for a CPU
 
 The event loops and the log request time slices of 100 µs. In three pairs of intervals at 30,000 writes/s, read p99 went from 6.1 to 5.0, 6.0 to 4.4 and, without timers, 5.1 to 6.1 ms. So

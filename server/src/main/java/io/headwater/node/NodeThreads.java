@@ -24,6 +24,7 @@ import io.headwater.transport.NettyNetwork;
 import io.headwater.transport.Network;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -53,7 +54,7 @@ final class NodeThreads implements AutoCloseable {
 
   private static final Duration POLL_PERIOD_WITHOUT_WRITES = Duration.ofMillis(1);
 
-  /** Beyond /** Beyond this many partitions, several share a scheduler. */
+  /** Beyond this many partitions, several share a scheduler. */
   private static final int MAX_PARTITION_SCHEDULER_COUNT = 64;
 
   private final int cores;
@@ -227,6 +228,10 @@ final class NodeThreads implements AutoCloseable {
                       cpuMonitor.sampleMaxThreadUtilization());
               long writeCount = metrics.getCount(Counter.WRITES);
               applyBatchFactor(factor, lastWriteCount.getAndSet(writeCount) != writeCount);
+              long readP99Micros = metrics.getReadLatencies().getRecentP99Micros();
+              NettyNetwork.setBatchIntervalFactor(
+                  consensusLoop,
+                  controller.updateRoundFactor(Duration.of(readP99Micros, ChronoUnit.MICROS)));
             });
   }
 

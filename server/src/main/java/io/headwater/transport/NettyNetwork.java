@@ -232,6 +232,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     requireEventLoop(scheduler).eventLoop.setMaxPollPeriodNanos(period.toNanos());
   }
 
+  /** Multiplies the intervals that {@code scheduler} gets in {@link Scheduler#scheduleBatch}. */
+  public static void setBatchIntervalFactor(Scheduler scheduler, double factor) {
+    requireEventLoop(scheduler).eventLoop.setBatchIntervalFactor(factor);
+  }
+
   /** Returns the event loop behind a result of {@link #createScheduler}. */
   public static EventLoop getEventLoop(Scheduler scheduler) {
     return requireEventLoop(scheduler).eventLoop;

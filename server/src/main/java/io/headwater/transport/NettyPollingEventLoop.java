@@ -78,6 +78,7 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
 
   private volatile boolean pollingSteadily;
   private volatile long maxPollPeriodNanos = Long.MAX_VALUE;
+  private volatile double batchIntervalFactor = 1;
   private volatile long pollPeriodNanos;
   private volatile long lastPollNanos = System.nanoTime();
 
@@ -114,11 +115,16 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
     maxPollPeriodNanos = periodNanos;
   }
 
+  void setBatchIntervalFactor(double factor) {
+    batchIntervalFactor = factor;
+  }
+
   /**
-   * Polls until {@code intervalNanos} after the last poll, and then runs {@code task}. Call it in a
-   * task of this loop, while no other batch is scheduled.
+   * Polls for {@code baseIntervalNanos} times the factor after the last poll, and then runs {@code
+   * task}. Call it in a task of this loop, while no other batch is scheduled.
    */
-  void scheduleBatch(long intervalNanos, Runnable task) {
+  void scheduleBatch(long baseIntervalNanos, Runnable task) {
+    long intervalNanos = (long) (baseIntervalNanos * batchIntervalFactor);
     batchTask = task;
     remainingPollCount =
         Math.max(MIN_POLLS_PER_BATCH, Math.ceilDiv(intervalNanos, maxPollPeriodNanos));

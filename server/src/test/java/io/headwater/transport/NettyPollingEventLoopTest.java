@@ -15,6 +15,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyPollingEventLoopTest {
@@ -78,11 +80,13 @@ class NettyPollingEventLoopTest {
     assertThat(runClientTask(0)).startsWith("client");
   }
 
-  @Test
-  void tellsTheListenerWhichPollPrecedesABatch() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tellsTheListenerWhichPollPrecedesABatch(int intervalFactor) throws Exception {
     List<Boolean> polls = new CopyOnWriteArrayList<>();
     var stopped = new CompletableFuture<Boolean>();
-    NettyNetwork.setMaxPollPeriod(primary, INTERVAL.dividedBy(4));
+    NettyNetwork.setMaxPollPeriod(primary, INTERVAL.multipliedBy(intervalFactor).dividedBy(4));
+    NettyNetwork.setBatchIntervalFactor(primary, intervalFactor);
     NettyNetwork.setPollListener(
         primary,
         new PollListener() {
