@@ -53,6 +53,15 @@ class DeploymentConfigTest {
   }
 
   @Test
+  void givesANodeOfALargeSiteTheHeapOfItsCopySet() {
+    var options = new DeploymentOptions().setNodeCount(40).setNodeMemory("3GiB");
+    NodeConfig config = createConfig(options, 512, 32);
+
+    assertThat(config.computeHeapLimitBytes()).isEqualTo(1280L << 20);
+    assertThat(config.computeStorageBytes()).isEqualTo(1280L << 20);
+  }
+
+  @Test
   void sizesNineNodesForTwoCoresAnd24GiB() {
     NodeConfig config = createConfig(new DeploymentOptions(), 24, 2);
 

@@ -25,7 +25,10 @@ public record NodeConfig(
     Storage storage,
     ClientLimits clients,
     @Nullable SecurityFiles security) {
-  /** The largest write may be in transit from and to each peer, and to each other site. */
+  /**
+   * The largest write may be in transit from and to each peer that shares a partition with the
+   * node, and to each other site.
+   */
   private static final long HEAP_BYTES_PER_PEER = 64L << 20;
 
   private static final long HEAP_BYTES_PER_SITE = 32L << 20;
@@ -40,10 +43,12 @@ public record NodeConfig(
 
   /** Returns the limit of the Java heap, which also holds the largest writes. */
   public long computeHeapLimitBytes() {
+    // A copy set has fewer than twice replicationFactor nodes, whatever the size of the site.
+    int peerCount = Math.min(cluster.nodes().size(), 2 * cluster.replicationFactor()) - 1;
     return Math.max(
         node.getHeapBytes(),
         RequestBudget.MIN_HEAP_BYTES
-            + HEAP_BYTES_PER_PEER * (cluster.nodes().size() - 1)
+            + HEAP_BYTES_PER_PEER * peerCount
             + HEAP_BYTES_PER_SITE * replication.sites().size());
   }
 
