@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -89,10 +88,11 @@ final class AdminApi {
         "/v1/key/sites", DataOperations.KeyRequest.class, operations.getKeyLookup()::lookUpKey);
   }
 
-  /** Adds the dashboard, and starts to record its history on {@code scheduler}. */
-  void addDashboard(SiteOperations operations, ScheduledExecutorService scheduler) {
+  /** Adds the dashboard, and starts to record its history. */
+  void addDashboard(SiteOperations operations) {
     var history = new StatusHistory();
-    history.startSampling(operations, scheduler);
+    operations.setStatusListener(
+        status -> history.addSample(status, System.currentTimeMillis(), System.nanoTime()));
     addQuery("/", () -> CompletableFuture.completedFuture(Dashboard.createPage()));
     routes.put(
         "/v1/history",

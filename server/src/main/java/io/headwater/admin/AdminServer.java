@@ -115,7 +115,7 @@ public final class AdminServer implements AutoCloseable {
             readiness,
             new MetricsExporter(
                 config.node().name(), clientMetrics, backgroundBytesPerSecond, security));
-    api.addDashboard(operations, eventLoop);
+    api.addDashboard(operations);
     serveRequests(api::handleRequest);
   }
 

@@ -1,7 +1,6 @@
 package io.headwater.admin;
 
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.cluster.operations.SiteOperations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
@@ -11,11 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The site's lag and link use during the last 30 minutes, as this node saw them. Thread-safe. */
+/**
+ * The site's lag and link use during the last 30 minutes or more, as this node saw them. It
+ * requests no status of its own, because each request reaches every node. Thread-safe.
+ */
 final class StatusHistory {
   /** Each map is by site name. A lag that is unknown is omitted. */
   record Sample(
@@ -35,31 +35,20 @@ final class StatusHistory {
 
   private record LinkId(String node, String remoteSite) {}
 
-  private static final long SAMPLE_PERIOD_SECONDS = 2;
+  /** The lowest mean time between samples. */
+  private static final long SAMPLE_PERIOD_NANOS = 2_000_000_000;
+
+  /** A status that is collected with the same period may arrive earlier by this much. */
+  private static final long MAX_JITTER_NANOS = 1_000_000_000;
+
   private static final int MAX_SAMPLES = 900;
 
   private final long startMillis = System.currentTimeMillis();
   private final Deque<Sample> samples = new ArrayDeque<>();
   private Map<LinkId, SiteStatus.Link> previousLinks = Map.of();
   private long previousNanos;
+  private long nextSampleNanos;
   private long nextIndex;
-
-  /** Samples until {@code scheduler} stops. A request that fails leaves a gap. */
-  void startSampling(SiteOperations operations, ScheduledExecutorService scheduler) {
-    var _ =
-        scheduler.scheduleWithFixedDelay(
-            () -> {
-              var _ =
-                  operations
-                      .getStatus()
-                      .thenAccept(
-                          status ->
-                              addSample(status, System.currentTimeMillis(), System.nanoTime()));
-            },
-            SAMPLE_PERIOD_SECONDS,
-            SAMPLE_PERIOD_SECONDS,
-            TimeUnit.SECONDS);
-  }
 
   /** Returns the samples from the index in the parameter {@code from} of {@code uri}, or all. */
   synchronized AdminResponse answerQuery(QueryStringDecoder uri) {
@@ -73,7 +62,13 @@ final class StatusHistory {
         new Samples(startMillis, nextIndex, samples.stream().skip(skippedCount).toList()));
   }
 
-  private synchronized void addSample(SiteStatus status, long timeMillis, long nanos) {
+  /** Ignores {@code status} if no sample is due. */
+  synchronized void addSample(SiteStatus status, long timeMillis, long nanos) {
+    long delayNanos = nextIndex == 0 ? Long.MAX_VALUE : nanos - nextSampleNanos;
+    if (delayNanos < 0) {
+      return;
+    }
+    nextSampleNanos = nanos - Math.min(delayNanos, MAX_JITTER_NANOS) + SAMPLE_PERIOD_NANOS;
     var sample = new Sample(timeMillis, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     // A node in a minority only ages its last figures.
     if (status.reachesMajority()) {

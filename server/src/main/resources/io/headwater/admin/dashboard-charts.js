@@ -34,6 +34,8 @@ function renderChart(id, status, samples, getValues, units) {
     return;
   }
   const spanMillis = Math.max(MIN_CHART_SPAN_MILLIS, lastSample.time_millis - samples[0].time_millis);
+  // A node refreshes its status with a period of 100 ms per node of the site.
+  const maxGapMillis = Math.max(MAX_SAMPLE_GAP_MILLIS, 250 * status.nodes.length);
   const startMillis = lastSample.time_millis - spanMillis;
   const peak = Math.max(units[units.length - 1][0], ...samples.flatMap(sample => Object.values(getValues(sample))));
   const [factor] = selectUnit(peak, units);
@@ -55,7 +57,7 @@ function renderChart(id, status, samples, getValues, units) {
   const lines = sites.map((site, siteIndex) => {
     const points = samples.filter(sample => Object.hasOwn(getValues(sample), site));
     const segments = points.map((sample, index) => {
-      const continued = index > 0 && sample.time_millis - points[index - 1].time_millis <= MAX_SAMPLE_GAP_MILLIS;
+      const continued = index > 0 && sample.time_millis - points[index - 1].time_millis <= maxGapMillis;
       const x = getX((sample.time_millis - startMillis) / spanMillis);
       return `${continued ? "L" : "M"}${x.toFixed(1)} ${getY(getValues(sample)[site] / maximum).toFixed(1)}h0`;
     });

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,11 @@ public final class SiteOperations {
 
   public SiteCreation getCreation() {
     return new SiteCreation(context, metadata, collector, calls, keyCounts);
+  }
+
+  /** See {@link StatusCollector#setStatusListener}. */
+  public void setStatusListener(Consumer<SiteStatus> listener) {
+    collector.setStatusListener(listener);
   }
 
   public MembershipOperations getMembership() {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks all partition leaders and nodes for their state, and remembers the last answers. */
@@ -57,6 +58,7 @@ public final class StatusCollector {
   private final LagForecaster forecaster = new LagForecaster();
   private final CatchUpTracker catchUps = new CatchUpTracker();
   private @Nullable SiteStatus lastStatus;
+  private volatile Consumer<SiteStatus> statusListener = _ -> {};
 
   public StatusCollector(
       ControlContext context,
@@ -88,6 +90,11 @@ public final class StatusCollector {
             () -> {
               var _ = getSiteStatus().thenAccept(status -> lagReports.sendReports(status, period));
             });
+  }
+
+  /** {@code listener} gets the result of each refresh and each request. Thread-safe. */
+  public void setStatusListener(Consumer<SiteStatus> listener) {
+    statusListener = listener;
   }
 
   /** Returns the status of the last refresh, or null before the first. */
@@ -237,6 +244,7 @@ public final class StatusCollector {
                 catchUps,
                 context.clock().getWallTimeMillis())
             .buildStatus();
+    statusListener.accept(lastStatus);
     return lastStatus;
   }
 }
