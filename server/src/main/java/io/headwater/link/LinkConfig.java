@@ -20,6 +20,12 @@ public record LinkConfig(
   /** The period of heartbeats. Timeouts count ticks, so that a local pause does not expire them. */
   public static final Duration TICK_PERIOD = Duration.ofMillis(250);
 
+  /** All nodes of a site together dial about this many preferred gateways per tick. */
+  private static final int SITE_ATTEMPTS_PER_TICK = 5;
+
+  /** A site above 40 nodes dials more often instead, so that it reconnects as fast. */
+  private static final int MAX_DIAL_PERIOD_TICKS = 8;
+
   /** Another site, and the link addresses of its nodes. */
   public record RemoteSite(String name, List<String> linkAddresses) {
     public RemoteSite {
@@ -36,5 +42,10 @@ public record LinkConfig(
           "maxBytesPerSecond=" + maxBytesPerSecond + " must not be negative");
     }
     remoteSites = List.copyOf(remoteSites);
+  }
+
+  /** Returns the ticks between a disconnected node's attempts, without a backoff. */
+  public static int computeDialPeriodTicks(int nodeCount) {
+    return Math.clamp(Math.ceilDiv(nodeCount, SITE_ATTEMPTS_PER_TICK), 1, MAX_DIAL_PERIOD_TICKS);
   }
 }

@@ -9,6 +9,7 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Claim;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
+import io.headwater.link.LinkConfig;
 import io.headwater.raft.RaftGroup;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
@@ -345,10 +346,12 @@ public final class LocalLeadership {
             .filter(nodeId -> !directory.hasAllLinksOf(localNodeId, nodeId))
             .toList();
     linkFailoverTimesNanos.keySet().retainAll(nodeIds);
+    // The nodes of a large site take turns to dial, so they reconnect over more ticks.
+    int extraTickCount =
+        LinkConfig.computeDialPeriodTicks(metadata.getDocument().members().size()) - 1;
+    Duration delay = LINK_FAILOVER_DELAY.plus(LinkConfig.TICK_PERIOD.multipliedBy(extraTickCount));
     nodeIds.forEach(
-        nodeId ->
-            linkFailoverTimesNanos.putIfAbsent(
-                nodeId, context.computeDeadline(LINK_FAILOVER_DELAY)));
+        nodeId -> linkFailoverTimesNanos.putIfAbsent(nodeId, context.computeDeadline(delay)));
   }
 
   private boolean isLinkFailoverDue(int nodeId) {

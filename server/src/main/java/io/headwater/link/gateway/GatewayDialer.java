@@ -1,9 +1,11 @@
 package io.headwater.link.gateway;
 
 import io.headwater.link.LinkConfig;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Opens connections to the gateways of one site. Attempts overlap, because one that started during
@@ -18,9 +20,6 @@ final class GatewayDialer {
   /** How often a node that uses a fallback gateway tries its preferred one. */
   private static final int PREFERRED_RETRY_TICKS = 16;
 
-  /** All nodes of a site together dial about this many preferred gateways per tick. */
-  private static final int SITE_ATTEMPTS_PER_TICK = 5;
-
   private static final int MAX_PERIOD_TICKS = 64;
   private static final long PERIODS_PER_FALLBACK_ATTEMPT = 2;
 
@@ -28,6 +27,9 @@ final class GatewayDialer {
   private static final int BACKOFF_EXPIRY_TICKS = 2 * MAX_PERIOD_TICKS;
 
   private static final int MAX_IMMEDIATE_RETRIES_PER_TICK = 4;
+
+  /** Zones are often assigned in turn, so a stride has no divisor up to this count. */
+  private static final int MAX_ZONE_COUNT = 6;
 
   private final NodeContext node;
   private final SiteContext site;
@@ -93,11 +95,16 @@ final class GatewayDialer {
     }
   }
 
-  /** Tries the gateway after that of {@code unresponsive}, unless an attempt is under way. */
+  /**
+   * Tries the gateway one stride after that of {@code unresponsive}, unless an attempt is under
+   * way.
+   */
   void dialOtherGateway(OutboundConnection unresponsive) {
     List<String> addresses = site.getAddresses();
     if (addresses.size() > 1 && attempts.stream().allMatch(this::isPreferred)) {
-      int index = (addresses.indexOf(unresponsive.getAddress()) + 1) % addresses.size();
+      int index =
+          (addresses.indexOf(unresponsive.getAddress()) + computeStride(addresses.size()))
+              % addresses.size();
       attempts.add(new OutboundConnection(node, site, addresses.get(index), owner));
     }
   }
@@ -129,7 +136,7 @@ final class GatewayDialer {
 
   /** Takes the size of the other site as an estimate of this site's size. */
   private int computePeriodTicks() {
-    long baseTicks = Math.ceilDiv(site.getAddresses().size(), SITE_ATTEMPTS_PER_TICK);
+    long baseTicks = LinkConfig.computeDialPeriodTicks(site.getAddresses().size());
     return Math.clamp(baseTicks * backoffFactor, 1, MAX_PERIOD_TICKS);
   }
 
@@ -146,8 +153,27 @@ final class GatewayDialer {
         .anyMatch(attempt -> attempt.isTlsHandshakeActive() && isPreferred(attempt) == preferred);
   }
 
-  /** Returns the address at {@code distance} from this node's preferred one. */
+  /** Returns the address {@code distance} strides after this node's preferred one. */
   private String selectAddress(List<String> addresses, int distance) {
-    return addresses.get(Math.floorMod(node.nodeId() + distance, addresses.size()));
+    return addresses.get(
+        Math.floorMod(
+            node.nodeId() + distance * computeStride(addresses.size()), addresses.size()));
+  }
+
+  /**
+   * Returns a step that leads out of a zone, whether the addresses are listed zone by zone or in
+   * turn. Its multiples reach every address (journal/decisions/large-sites.md).
+   */
+  static int computeStride(int addressCount) {
+    return IntStream.rangeClosed(Math.ceilDiv(addressCount, 3), 2 * addressCount / 3)
+        .filter(
+            stride ->
+                IntStream.rangeClosed(2, MAX_ZONE_COUNT)
+                    .allMatch(zoneCount -> stride % zoneCount != 0))
+        .filter(
+            stride ->
+                BigInteger.valueOf(stride).gcd(BigInteger.valueOf(addressCount)).intValue() == 1)
+        .findFirst()
+        .orElse(1);
   }
 }

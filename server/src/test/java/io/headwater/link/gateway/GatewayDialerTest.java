@@ -6,6 +6,8 @@ import io.headwater.link.SimulatedSites;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,16 @@ final class GatewayDialerTest {
 
     sites.network.healAll();
     sites.simulator.runUntil(this::areAllNodesConnected, Duration.ofSeconds(3));
+  }
+
+  @Test
+  void twoHundredNodesReconnectWithinThreeSeconds() {
+    startSitesAndCutLink(200);
+
+    sites.network.healAll();
+
+    assertThat(sites.simulator.tryRunUntil(this::areAllNodesConnected, Duration.ofSeconds(3)))
+        .isTrue();
   }
 
   @Test
@@ -60,6 +72,21 @@ final class GatewayDialerTest {
     handshakesStall = false;
     sites.network.healAll();
     sites.simulator.runUntil(this::areAllNodesConnected, Duration.ofSeconds(3));
+  }
+
+  @Test
+  void strideReachesEveryAddressAndLeavesTheZoneOfALargeSite() {
+    for (int addressCount = 1; addressCount <= 300; addressCount++) {
+      int stride = GatewayDialer.computeStride(addressCount);
+      Set<Integer> indexes = new HashSet<>();
+      for (int distance = 0; distance < addressCount; distance++) {
+        indexes.add(distance * stride % addressCount);
+      }
+      assertThat(indexes).hasSize(addressCount);
+      if (addressCount >= 15) {
+        assertThat(3 * stride).isBetween(addressCount, 2 * addressCount);
+      }
+    }
   }
 
   private void startSitesAndCutLink(int nodeCount) {
