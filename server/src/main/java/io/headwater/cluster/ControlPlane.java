@@ -85,6 +85,9 @@ public final class ControlPlane {
   /** Collects the leadership changes of one failover into one announcement. */
   private static final Duration PUBLICATION_DELAY = Duration.ofMillis(1);
 
+  /** A publication costs time in proportion to the site, so the delay is per this many nodes. */
+  private static final int NODES_PER_PUBLICATION_DELAY = 40;
+
   /** The longest time for which a starting node delays readiness for leader balancing. */
   private static final Duration INITIAL_BALANCE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -277,7 +280,7 @@ public final class ControlPlane {
   }
 
   public PartitionScan.Forwarder createScanForwarder() {
-    return new ForwardedScans(context, calls);
+    return new ForwardedScans(context, calls, directory);
   }
 
   /** Lets the nodes of the site query {@code forwarder}. Call it before {@link #start}. */
@@ -462,7 +465,9 @@ public final class ControlPlane {
       context
           .scheduler()
           .schedule(
-              PUBLICATION_DELAY,
+              PUBLICATION_DELAY.multipliedBy(
+                  Math.ceilDiv(
+                      metadata.getDocument().members().size(), NODES_PER_PUBLICATION_DELAY)),
               () -> {
                 publicationScheduled = false;
                 publishState();

@@ -150,6 +150,8 @@ final class SimulatedConnection implements Network.Connection {
   }
 
   private void transmitMessage(byte[] message) {
+    path.messageCount++;
+    path.byteCount += message.length;
     transmitSegment(message.length, () -> remote.scheduler.execute(() -> deliverMessage(message)));
   }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /**
@@ -22,6 +23,9 @@ import java.util.function.Function;
  * until it heals, as they do in TCP.
  */
 public final class SimulatedNetwork {
+  /** The messages that hosts have sent. */
+  public record Traffic(long messageCount, long byteCount) {}
+
   private record HostPair(String fromHost, String toHost) {}
 
   private record Binding(
@@ -68,6 +72,17 @@ public final class SimulatedNetwork {
   /** Sends everything from {@code fromHost} to {@code toHost} through {@code bottleneck}. */
   public void setBottleneck(String fromHost, String toHost, SimulatedBottleneck bottleneck) {
     getPath(fromHost, toHost).bottleneck = bottleneck;
+  }
+
+  /** Returns what has been sent on the paths whose sending and receiving host match. */
+  public Traffic sumTraffic(BiPredicate<String, String> pathFilter) {
+    List<SimulatedPath> matching =
+        paths.values().stream()
+            .filter(path -> pathFilter.test(path.fromHost, path.toHost))
+            .toList();
+    return new Traffic(
+        matching.stream().mapToLong(path -> path.messageCount).sum(),
+        matching.stream().mapToLong(path -> path.byteCount).sum());
   }
 
   /** Stalls the one direction from {@code fromHost} to {@code toHost}. */

@@ -10,6 +10,8 @@ final class SimulatedPath {
   long latencyNanos;
   long jitterNanos;
   SimulatedBottleneck bottleneck;
+  long messageCount;
+  long byteCount;
 
   /** Whether a partition holds back this path's segments. */
   boolean blocked;

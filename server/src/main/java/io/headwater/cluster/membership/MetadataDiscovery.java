@@ -99,8 +99,7 @@ public final class MetadataDiscovery {
     if (context.config().node().id().isPresent() || context.siteMarker().isPresent()) {
       return;
     }
-    List<String> listedNames =
-        context.config().cluster().nodes().stream().map(NodeConfig.ClusterNode::name).toList();
+    Set<String> listedNames = context.configuredAddressesByName().keySet();
     if (!document.members().stream().map(Member::name).allMatch(listedNames::contains)) {
       context.siteMarker().createMarker();
     }

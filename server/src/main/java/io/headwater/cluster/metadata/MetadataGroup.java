@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -179,8 +180,9 @@ public final class MetadataGroup {
   }
 
   private void logMemberChanges(SiteMetadata next) {
+    Set<Member> previousMembers = Set.copyOf(document.members());
     for (Member member : document.revision() == 0 ? List.<Member>of() : next.members()) {
-      if (!document.members().contains(member)) {
+      if (!previousMembers.contains(member)) {
         LOGGER.info("node {} with id={} is {}", member.name(), member.nodeId(), member.state());
       }
     }

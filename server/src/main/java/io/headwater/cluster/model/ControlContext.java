@@ -7,10 +7,12 @@ import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.PeerMesh;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * What the parts of the control plane share.
@@ -23,7 +25,8 @@ public record ControlContext(
     RandomGenerator random,
     Scheduler scheduler,
     PeerMesh network,
-    SiteMarker siteMarker) {
+    SiteMarker siteMarker,
+    Map<String, Addresses> configuredAddressesByName) {
   /**
    * How long a command waits for a site that answers to leave a transient state, such as an
    * election, a stall or a change of the epoch (journal/decisions/transient-states.md).
@@ -31,6 +34,25 @@ public record ControlContext(
   public static final Duration TRANSIENT_STATE_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
+
+  public ControlContext(
+      NodeConfig config,
+      Clock clock,
+      RandomGenerator random,
+      Scheduler scheduler,
+      PeerMesh network,
+      SiteMarker siteMarker) {
+    this(
+        config,
+        clock,
+        random,
+        scheduler,
+        network,
+        siteMarker,
+        config.cluster().nodes().stream()
+            .collect(
+                Collectors.toMap(NodeConfig.ClusterNode::name, NodeConfig.ClusterNode::addresses)));
+  }
 
   public String getSiteName() {
     return config.cluster().site();
@@ -42,11 +64,7 @@ public record ControlContext(
 
   /** The configuration overrides the metadata, so that a restart can change addresses. */
   public Addresses resolveAddresses(Member member) {
-    return config.cluster().nodes().stream()
-        .filter(node -> node.name().equals(member.name()))
-        .map(NodeConfig.ClusterNode::addresses)
-        .findFirst()
-        .orElse(member.addresses());
+    return configuredAddressesByName.getOrDefault(member.name(), member.addresses());
   }
 
   public long computeDeadline(Duration timeout) {

@@ -133,6 +133,9 @@ public record SiteLayout(
 
   /** Returns the number of replicas that the plan has yet to create. */
   public int countRemainingMoves() {
+    if (plan.equals(placement.replicas())) {
+      return 0;
+    }
     return (int)
         placement.getPartitions().stream()
             .mapToLong(

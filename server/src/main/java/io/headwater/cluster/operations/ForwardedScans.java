@@ -1,5 +1,6 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
@@ -22,10 +23,12 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
 
   private final ControlContext context;
   private final CallClient calls;
+  private final LeaderDirectory directory;
 
-  public ForwardedScans(ControlContext context, CallClient calls) {
+  public ForwardedScans(ControlContext context, CallClient calls, LeaderDirectory directory) {
     this.context = context;
     this.calls = calls;
+    this.directory = directory;
   }
 
   public static void registerHandler(CallServer server, KeyValueService service) {
@@ -49,7 +52,10 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
                     scan.deletesKeys() ? DELETE_PAGE : SCAN_PARTITION,
                     scan,
                     List.of(partition),
-                    TIMEOUT))
+                    TIMEOUT,
+                    // Every node probes every partition of a new site, and would repeat each
+                    // refused request 20 times a second.
+                    directory::hasServingLeader))
         .thenApply(results -> results.requireAll().getFirst());
   }
 }

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -52,7 +53,20 @@ public final class CallClient {
    */
   public <A, R> CompletableFuture<CallResults<R>> callLeaders(
       Procedure<A, R> procedure, A argument, List<Integer> groupIds, Duration timeout) {
-    return new Call<>(procedure, argument, leaderLookup, CallClient::describeGroup, timeout, false)
+    return callLeaders(procedure, argument, groupIds, timeout, _ -> true);
+  }
+
+  /** Sends no request for a group while {@code isGroupReady} is false for it. */
+  public <A, R> CompletableFuture<CallResults<R>> callLeaders(
+      Procedure<A, R> procedure,
+      A argument,
+      List<Integer> groupIds,
+      Duration timeout,
+      IntPredicate isGroupReady) {
+    IntUnaryOperator router =
+        groupId ->
+            isGroupReady.test(groupId) ? leaderLookup.applyAsInt(groupId) : RaftGroup.NO_LEADER;
+    return new Call<>(procedure, argument, router, CallClient::describeGroup, timeout, false)
         .start(groupIds);
   }
 

@@ -6,6 +6,10 @@ import io.headwater.keyspace.Topology.Node;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** When each other node began to lead partitions, which a client may not know yet. Thread-safe. */
 final class OwnerHistory {
@@ -22,26 +26,34 @@ final class OwnerHistory {
 
   private final Map<Integer, Ownership> ownershipsByNodeId = new HashMap<>();
   private boolean leaderSeen;
+  private @Nullable Topology lastTopology;
 
+  @SuppressWarnings("ReferenceEquality") // A change of the topology creates a new instance.
   synchronized void recordTopology(Topology topology, long nowNanos) {
+    if (topology == lastTopology) {
+      return;
+    }
+    lastTopology = topology;
+    Set<Integer> leaderNodeIds =
+        topology.partitions().stream()
+            .map(Topology.Partition::leader)
+            .filter(Objects::nonNull)
+            .map(Node::nodeId)
+            .collect(Collectors.toSet());
     for (Node node : topology.nodes()) {
       if (Routing.isLocal(topology, node)) {
         continue;
       }
       boolean added = leaderSeen && !ownershipsByNodeId.containsKey(node.nodeId());
       Ownership ownership = ownershipsByNodeId.computeIfAbsent(node.nodeId(), _ -> new Ownership());
-      boolean leading =
-          node.reachable()
-              && topology.partitions().stream()
-                  .map(Topology.Partition::leader)
-                  .anyMatch(leader -> leader != null && leader.nodeId() == node.nodeId());
+      boolean leading = node.reachable() && leaderNodeIds.contains(node.nodeId());
       if (leading && !ownership.leading) {
         ownership.startNanos = nowNanos;
       }
       ownership.late |= added || (ownership.leading && !leading);
       ownership.leading = leading;
     }
-    leaderSeen |= topology.partitions().stream().anyMatch(partition -> partition.leader() != null);
+    leaderSeen |= !leaderNodeIds.isEmpty();
   }
 
   /** Returns whether {@code node} has recently returned as a leader, or has been added. */

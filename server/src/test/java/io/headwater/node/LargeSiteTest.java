@@ -1,0 +1,153 @@
+package io.headwater.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.command.PartitionScan;
+import io.headwater.simulation.SimulatedNetwork.Traffic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Sites in five zones, whose nodes are listed zone by zone. */
+final class LargeSiteTest {
+  private static final int ZONE_COUNT = 5;
+  private static final Pattern MEMBER_NAME = Pattern.compile("\nname = \"[a-z]-(\\d+)\"");
+
+  private CoreDeployment deployment;
+
+  @Test
+  void fortyNodesKeepEvenLeadersThroughACutLostZonesAndAPromotion() {
+    startSites(List.of("a", "b", "c"), 40, 80);
+    assertThat(listReports("a-40"))
+        .allMatch(report -> report.replicaCount() == 10 && report.leaderCount() == 2);
+    List<Long> terms = listTerms("a-40");
+    var writes = new BackgroundWrites(deployment, "a");
+
+    deployment.cutSite("a");
+    runForSeconds(6);
+    deployment.network.healAll();
+    // The handshakes of the first zone take 2.5 s, as they may on a full link.
+    deployment.network.partition(
+        deployment.configs.getNodeNames("a").subList(0, 8), deployment.configs.getNodeNames("b"));
+    deployment.network.partition(
+        deployment.configs.getNodeNames("a").subList(0, 8), deployment.configs.getNodeNames("c"));
+    deployment.simulator.runFor(Duration.ofMillis(2500));
+    deployment.network.healAll();
+    runForSeconds(4);
+    assertSinksAreCurrent("a-40");
+    assertThat(listTerms("a-40")).as("terms after the heal").isEqualTo(terms);
+
+    powerOffNodes("b", 1, 8);
+    runForSeconds(4);
+    assertSinksAreCurrent("a-40");
+    assertThat(listTerms("a-40")).as("terms after the loss of a sink's zone").isEqualTo(terms);
+
+    powerOffNodes("a", 9, 16);
+    runForSeconds(4);
+    assertSinksAreCurrent("a-40");
+    assertThat(deployment.getStatus("a-40").failureTolerance().failureTolerance()).isEqualTo(1);
+    assertThat(listReports("a-40")).extracting(SiteStatus.NodeReport::leaderCount).isSubsetOf(2, 3);
+    writes.assertAllKept("a-40", "b-40", "c-40");
+
+    powerOffNodes("a", 1, 40);
+    deployment.awaitResult(deployment.getOperations("b-40").promoteSite(false, 0));
+    deployment.writeKey("b-40", "promoted");
+    runForSeconds(2);
+    assertThat(deployment.hasKey("c-40", "promoted")).isTrue();
+  }
+
+  /** Each node probes each partition for its SCAN, from its start until it gets an answer. */
+  @Test
+  void scanSendsNoRequestWhileItsPartitionLacksItsData() {
+    createSites(List.of("a", "b"), 5, 10);
+    deployment.cutSite("b");
+    runForSeconds(10);
+    long idleCount = measureTrafficPerSecond("b-1", 2).messageCount();
+
+    PartitionScan.Forwarder forwarder = deployment.getCore("b-1").createScanForwarder();
+    var scans =
+        IntStream.range(0, 10)
+            .mapToObj(
+                partition -> forwarder.forwardScan(partition, new PartitionScan(0, 1, null, null)))
+            .toList();
+
+    assertThat(measureTrafficPerSecond("b-1", 2).messageCount()).isLessThan(idleCount + 20);
+    assertThat(scans).noneMatch(scan -> scan.isDone());
+  }
+
+  private void createSites(List<String> sites, int nodeCount, int partitionCount) {
+    deployment =
+        new CoreDeployment(
+            1,
+            sites,
+            nodeCount,
+            partitionCount,
+            text ->
+                MEMBER_NAME
+                    .matcher(text)
+                    .replaceAll(
+                        name ->
+                            "$0\nzone = \"z%d\""
+                                .formatted(
+                                    (Integer.parseInt(name.group(1)) - 1)
+                                        * ZONE_COUNT
+                                        / nodeCount)),
+            _ -> {});
+  }
+
+  private void startSites(List<String> sites, int nodeCount, int partitionCount) {
+    createSites(sites, nodeCount, partitionCount);
+    // waitUntilReady would ask all nodes after each event.
+    for (int second = 0;
+        !deployment.hosts.values().stream().allMatch(host -> host.core.isReady());
+        second++) {
+      assertThat(second).as("seconds until all nodes are ready").isLessThan(10);
+      runForSeconds(1);
+    }
+    deployment.waitUntilStreaming("a-1");
+  }
+
+  private void runForSeconds(int seconds) {
+    deployment.simulator.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private void powerOffNodes(String site, int firstNumber, int lastNumber) {
+    IntStream.rangeClosed(firstNumber, lastNumber)
+        .mapToObj(number -> deployment.hosts.get(site + "-" + number).process)
+        .filter(process -> !process.isCrashed())
+        .forEach(deployment.network::powerOff);
+  }
+
+  /** Returns what the hosts whose names start with {@code prefix} send. */
+  private Traffic measureTrafficPerSecond(String prefix, int seconds) {
+    Traffic start = deployment.network.sumTraffic((sender, _) -> sender.startsWith(prefix));
+    runForSeconds(seconds);
+    Traffic end = deployment.network.sumTraffic((sender, _) -> sender.startsWith(prefix));
+    return new Traffic(
+        (end.messageCount() - start.messageCount()) / seconds,
+        (end.byteCount() - start.byteCount()) / seconds);
+  }
+
+  private List<SiteStatus.NodeReport> listReports(String nodeName) {
+    return deployment.getStatus(nodeName).nodes().stream()
+        .map(SiteStatus.Node::report)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private List<Long> listTerms(String nodeName) {
+    return SiteStatus.listLedPartitions(deployment.getStatus(nodeName).nodes()).stream()
+        .map(SiteStatus.LedPartition::term)
+        .toList();
+  }
+
+  private void assertSinksAreCurrent(String nodeName) {
+    assertThat(deployment.getStatus(nodeName).sinks())
+        .isNotEmpty()
+        .allSatisfy(sink -> assertThat(sink.progress().lagSeconds()).as(sink.name()).isLessThan(2));
+  }
+}
