@@ -53,6 +53,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Replacing a failed leader sooner](decisions/failure-detection.md)
 - [A node that crashes or restarts at peak](decisions/node-failure.md)
 - [A slow node gives up its leaders](decisions/slow-nodes.md)
+- [Leader placement that cannot overload a node](decisions/leader-placement.md)
 - [Balance by load and bytes, and hot keys](decisions/load-balance.md)
 - [Lost zones and returning nodes](decisions/zones.md)
 - [Membership changes](decisions/membership.md)

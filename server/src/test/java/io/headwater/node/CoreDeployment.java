@@ -61,6 +61,7 @@ final class CoreDeployment {
     EngineNodeStore store;
     DelayMeter diskReadDelays;
     double stealShare;
+    List<Scheduler> partitionSchedulers;
 
     /** Returns another host with a copy of this one's disks. */
     Host createCopy() {
@@ -172,6 +173,8 @@ final class CoreDeployment {
     host.store =
         new EngineNodeStore(host.engine, recordCacheBytes, host.engine.getWriteBufferBytes());
     host.diskReadDelays = new DelayMeter(process.getClock());
+    host.partitionSchedulers =
+        List.of(partitionSchedulerFactory.apply(process), partitionSchedulerFactory.apply(process));
     host.core =
         new NodeCore(
             NodeConfig.parse(getConfigText(name), Path.of("/simulated/node.toml")),
@@ -192,9 +195,7 @@ final class CoreDeployment {
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),
                 process.createScheduler(),
-                List.of(
-                    partitionSchedulerFactory.apply(process),
-                    partitionSchedulerFactory.apply(process)),
+                host.partitionSchedulers,
                 _ -> process.createScheduler(),
                 process.createExecutor(),
                 process.createBackgroundExecutor()));

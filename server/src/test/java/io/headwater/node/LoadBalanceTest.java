@@ -5,27 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.headwater.cluster.model.HotKey;
-import io.headwater.cluster.model.Resource;
 import io.headwater.cluster.model.SiteStatus;
-import io.headwater.keyspace.Failure;
-import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,27 +31,6 @@ class LoadBalanceTest {
       IntStream.range(0, PARTITION_COUNT)
           .mapToObj(index -> new Key(findKey(index).getBytes(UTF_8)))
           .toList();
-
-  private record ReadBatch(Key key, int taskCount) implements Operation {
-    @Override
-    public List<Key> getKeys() {
-      return List.of(key);
-    }
-
-    @Override
-    public int getTaskCount() {
-      return taskCount;
-    }
-
-    @Override
-    public void execute(Keyspace keyspace) {}
-
-    @Override
-    public void onSuccess() {}
-
-    @Override
-    public void onFailure(Failure failure) {}
-  }
 
   private CoreDeployment deployment;
 
@@ -92,63 +61,6 @@ class LoadBalanceTest {
     deployment.simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(deployment.getCore("a-1").getTopology().partitions()).isEqualTo(partitions);
-  }
-
-  /**
-   * Steal time wanders between the nodes. A new leader reads the disk three times as often for 40
-   * s, and a disk is slow above 1.4 times the usual load, as on machines whose data exceeds the
-   * memory.
-   */
-  @Test
-  void wanderingStealTimeAndColdCachesCauseFewMoves() {
-    startSite(MEMBER_COUNT, PARTITION_COUNT);
-    List<CoreDeployment.Host> hosts = List.copyOf(deployment.hosts.values());
-    hosts.forEach(host -> host.engine.setFileBytes(10L << 30));
-    var random = new Random(1);
-    List<Integer> leaders = listLeaders();
-    int[] coldEndSeconds = new int[PARTITION_COUNT];
-    int[] stealEndSeconds = new int[MEMBER_COUNT];
-    int moveCount = 0;
-    int maxLeaderCount = 0;
-    Set<Resource> causes = new TreeSet<>();
-
-    for (int second = 0; second < 600; second += 2) {
-      if (second % 20 == 0) {
-        stealEndSeconds[random.nextInt(3)] = second + (second % 100 == 0 ? 90 : 12);
-      }
-      double[] diskLoads = new double[MEMBER_COUNT];
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        diskLoads[leaders.get(partition)] += (second < coldEndSeconds[partition] ? 3 : 1) / 6.0;
-      }
-      for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
-        CoreDeployment.Host host = hosts.get(nodeId);
-        host.stealShare = second < stealEndSeconds[nodeId] ? 0.45 : 0.05;
-        if (diskLoads[nodeId] > 1.4) {
-          host.process.probeSlowDisk(
-              host.diskReadDelays, Duration.ofMillis(25), Duration.ofMillis(1900));
-        }
-        maxLeaderCount = Math.max(maxLeaderCount, Collections.frequency(leaders, nodeId));
-      }
-      runLoad(_ -> 400, 2);
-      List<Topology.Partition> partitions = deployment.getCore("a-1").getTopology().partitions();
-      leaders = new ArrayList<>(leaders);
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        Topology.Node leader = partitions.get(partition).leader();
-        if (leader != null && leaders.set(partition, leader.nodeId()) != leader.nodeId()) {
-          moveCount++;
-          coldEndSeconds[partition] = second + 40;
-        }
-      }
-      deployment.getStatus("a-1").nodes().stream()
-          .map(node -> node.health().slowResource())
-          .filter(Objects::nonNull)
-          .forEach(causes::add);
-    }
-
-    System.out.printf("moves=%d maxLeaders=%d causes=%s%n", moveCount, maxLeaderCount, causes);
-    assertThat(causes).containsExactly(Resource.CPU_STEAL);
-    assertThat(maxLeaderCount).isLessThanOrEqualTo(9);
-    assertThat(moveCount).isBetween(1, 20);
   }
 
   @Test
@@ -201,7 +113,7 @@ class LoadBalanceTest {
     IntStream.range(0, 5).forEach(index -> deployment.writeKey("a-1", "{a}" + index));
     deployment.deleteKey("a-1", "{a}0");
     int slot = Slots.computeSlot("a".getBytes(UTF_8));
-    String neighbor = findTag(slot ^ Key.SLOT_GROUP_COUNT);
+    String neighbor = ReadBatch.findTag(slot ^ Key.SLOT_GROUP_COUNT);
     deployment.writeKey("a-1", neighbor);
 
     assertThat(countKeys(slot, partitionCount)).containsEntry(slot, 4L);
@@ -213,7 +125,7 @@ class LoadBalanceTest {
   void keysOfLargeSlotsThatShareAGroupAreEstimated() {
     startSite(1, 128);
     int slot = Slots.computeSlot("a".getBytes(UTF_8));
-    String neighbor = findTag(slot ^ Key.SLOT_GROUP_COUNT);
+    String neighbor = ReadBatch.findTag(slot ^ Key.SLOT_GROUP_COUNT);
     for (int index = 0; index < 2000; index++) {
       var _ =
           deployment.submitWrite("a-1", (index % 4 == 0 ? "{a}" : "{" + neighbor + "}") + index);
@@ -278,14 +190,6 @@ class LoadBalanceTest {
   }
 
   private static String findKey(int partition) {
-    return findTag(Slots.getFirstSlot(partition, PARTITION_COUNT));
-  }
-
-  private static String findTag(int slot) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(Integer::toString)
-        .filter(tag -> Slots.computeSlot(tag.getBytes(UTF_8)) == slot)
-        .findFirst()
-        .orElseThrow();
+    return ReadBatch.findTag(Slots.getFirstSlot(partition, PARTITION_COUNT));
   }
 }

@@ -84,9 +84,9 @@ class SlowNodeTest {
 
     List<SiteStatus.Node> nodes = deployment.getStatus("a-1").nodes();
     assertThat(nodes.subList(0, 3))
-        .allMatch(node -> node.state() == NodeState.DEGRADED && node.report().leaderCount() < 4);
+        .allMatch(node -> node.state() == NodeState.DEGRADED && node.report().leaderCount() <= 4);
     assertThat(nodes.subList(3, 5))
-        .allMatch(node -> node.state() == NodeState.UP && node.report().leaderCount() <= 8);
+        .allMatch(node -> node.state() == NodeState.UP && node.report().leaderCount() == 5);
   }
 
   @Test
@@ -145,6 +145,7 @@ class SlowNodeTest {
       case CPU_STEAL -> {
         host.stealShare = 0.45;
         deployment.simulator.schedule(FAULT_DURATION, () -> host.stealShare = 0);
+        slowNode(name, Resource.CPU);
       }
       case COMPACTION, TASK_QUEUE, DISK_SYNC ->
           throw new IllegalArgumentException("not simulated: " + resource);

@@ -7,12 +7,18 @@ import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names each partition's preferred leader: the first of its replicas, unless the metadata leader
@@ -20,6 +26,8 @@ import java.util.stream.IntStream;
  * and are not stored. Every node keeps them and the loads, so the next metadata leader continues.
  */
 public final class LeaderBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderBalancer.class);
+
   /**
    * Below this rate on every node, a transfer costs more than it gains; all partitions are equal.
    */
@@ -33,7 +41,7 @@ public final class LeaderBalancer {
   /** While moves are costly: the same, and how long a partition then stays at its new leader. */
   private static final Duration COSTLY_IMBALANCE_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Duration COSTLY_HOLD_TIME = Duration.ofMinutes(3);
+  private static final Duration COSTLY_HOLD_TIME = Duration.ofSeconds(60);
 
   /** The weight of one heartbeat in a partition's request rate, which averages over about 5 s. */
   private static final double RATE_SMOOTHING = 0.1;
@@ -49,13 +57,17 @@ public final class LeaderBalancer {
   /** For each partition that the plan has moved while moves were costly, when it may move again. */
   private final Map<Integer, Long> holdEndsNanos = new TreeMap<>();
 
+  /** For each node of a costly move, when it may get the next leader. */
+  private final Map<Integer, Long> warmUpEndsNanos = new TreeMap<>();
+
+  /** For each imbalanced node, since when the plan has left it so. */
+  private final Map<Integer, Long> imbalanceStartsNanos = new TreeMap<>();
+
   private final Map<Integer, Double> requestRates = new TreeMap<>();
   private final Map<Integer, Double> lastRequestRates = new TreeMap<>();
   private SortedMap<Integer, Integer> assignments = new TreeMap<>();
-  private Map<Integer, Double> lastReducedWeights = Map.of();
   private boolean loadAware;
   private long nextPlanNanos;
-  private long imbalanceDeadlineNanos;
 
   public LeaderBalancer(
       ControlContext context,
@@ -67,7 +79,6 @@ public final class LeaderBalancer {
     this.metadata = metadata;
     this.directory = directory;
     nextPlanNanos = context.computeDeadline(PLAN_PERIOD);
-    imbalanceDeadlineNanos = context.computeDeadline(IMBALANCE_TIMEOUT);
   }
 
   /** {@code replicas} are the voters that {@code partition} has or gets next. */
@@ -86,6 +97,8 @@ public final class LeaderBalancer {
   }
 
   public void handleHeartbeat(int senderNodeId, Heartbeat heartbeat) {
+    // Clients wait for a saturated node, so a lower rate there is not a lower demand.
+    boolean saturated = NodeCapacity.isSaturated(heartbeat.measurements().health());
     heartbeat
         .measurements()
         .requestRates()
@@ -95,7 +108,8 @@ public final class LeaderBalancer {
               requestRates.merge(
                   partition,
                   (double) rate,
-                  (mean, sample) -> mean + RATE_SMOOTHING * (sample - mean));
+                  (mean, sample) ->
+                      saturated && sample < mean ? mean : mean + RATE_SMOOTHING * (sample - mean));
             });
     if (isPlanner(senderNodeId)
         && heartbeat.announcement().claims().stream()
@@ -106,17 +120,11 @@ public final class LeaderBalancer {
 
   public void handleTick() {
     if (!isPlanner(context.getLocalNodeId())) {
-      restartImbalanceTimer();
+      imbalanceStartsNanos.clear();
     } else if (context.hasPassed(nextPlanNanos)) {
       nextPlanNanos = context.computeDeadline(PLAN_PERIOD);
       planLeaders(metadata.getDocument().layout());
     }
-  }
-
-  private void restartImbalanceTimer() {
-    imbalanceDeadlineNanos =
-        context.computeDeadline(
-            monitor.areMovesCostly() ? COSTLY_IMBALANCE_TIMEOUT : IMBALANCE_TIMEOUT);
   }
 
   private boolean isPlanner(int nodeId) {
@@ -124,72 +132,132 @@ public final class LeaderBalancer {
   }
 
   private void planLeaders(SiteLayout layout) {
-    Map<Integer, Double> weights = new TreeMap<>();
-    Map<Integer, Double> reducedWeights = new TreeMap<>();
-    for (Member member : layout.members()) {
-      double weight = directory.getHealth(member.nodeId()).leaderWeight();
-      if (weight < 1) {
-        reducedWeights.put(member.nodeId(), weight);
-      }
-      if (weight > 0 && directory.acceptsLeadership(member.nodeId())) {
-        weights.put(member.nodeId(), weight);
-      }
-    }
     List<List<Integer>> replicas = new ArrayList<>();
     int[] leaders = new int[layout.placement().replicas().size()];
     for (List<Integer> voters : layout.placement().replicas()) {
       int partition = replicas.size();
       replicas.add(layout.getTargetReplicas(partition, voters));
       int preferred = getPreferredLeader(partition, replicas.getLast());
-      leaders[partition] =
-          weights.containsKey(preferred) ? preferred : directory.findLeader(partition);
+      leaders[partition] = canReceive(preferred) ? preferred : directory.findLeader(partition);
     }
+    Map<Integer, NodeCapacity> nodes = assessNodes(layout, leaders);
     loadAware =
         findMaxNodeRate(requestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
     double[] loads = computeLoads(loadAware ? requestRates : Map.of(), leaders.length);
-    var planner = new LeaderPlanner(replicas, loads, weights, leaders);
+    var planner = new LeaderPlanner(replicas, loads, nodes, leaders);
     holdEndsNanos.values().removeIf(context::hasPassed);
-    planner.holdPartitions(holdEndsNanos.keySet());
-    if (!reducedWeights.isEmpty()) {
-      planner.evictLeaders();
+    warmUpEndsNanos.values().removeIf(context::hasPassed);
+    if (monitor.areMovesCostly()) {
+      planner.paceMoves(holdEndsNanos.keySet(), warmUpEndsNanos.keySet());
     }
+    if (!loadAware) {
+      planner.ignoreDelays();
+    }
+    planner.evictLeaders();
     planner.restoreDefaultLeaders();
     // Replica moves change the default leaders, and balance their number themselves.
-    boolean imbalanced =
-        planner.isImbalanced()
-            && confirmImbalance(replicas, weights, leaders)
-            && (layout.moves().isEmpty() || !reducedWeights.isEmpty());
-    if (imbalanced
-        && (context.hasPassed(imbalanceDeadlineNanos)
-            || !reducedWeights.equals(lastReducedWeights))) {
-      planner.relieveBusiestNodes();
-      imbalanced = false;
+    if (layout.moves().isEmpty()
+        || nodes.values().stream().anyMatch(node -> node.health().isDegraded())) {
+      updateImbalanceTimers(planner, replicas, nodes, leaders);
+    } else {
+      imbalanceStartsNanos.clear();
     }
-    if (!imbalanced) {
-      restartImbalanceTimer();
+    relieveNodes(planner);
+    assignLeaders(planner, replicas, leaders);
+  }
+
+  private boolean canReceive(int nodeId) {
+    return directory.acceptsLeadership(nodeId) && directory.getHealth(nodeId).leaderWeight() > 0;
+  }
+
+  /** A node that neither accepts nor has leaders counts as lost, unless it has shed them. */
+  private Map<Integer, NodeCapacity> assessNodes(SiteLayout layout, int[] leaders) {
+    Set<Integer> leadingNodeIds = Arrays.stream(leaders).boxed().collect(Collectors.toSet());
+    Map<Integer, NodeCapacity> nodes = new TreeMap<>();
+    for (Member member : layout.members()) {
+      int nodeId = member.nodeId();
+      if (directory.acceptsLeadership(nodeId)
+          || leadingNodeIds.contains(nodeId)
+          || directory.getHealth(nodeId).isDegraded()) {
+        nodes.put(nodeId, new NodeCapacity(directory.getHealth(nodeId), canReceive(nodeId)));
+      }
     }
-    lastReducedWeights = reducedWeights;
+    return nodes;
+  }
+
+  /** The mean rates remain high after a burst, so the last rates must confirm an imbalance. */
+  private void updateImbalanceTimers(
+      LeaderPlanner planner,
+      List<List<Integer>> replicas,
+      Map<Integer, NodeCapacity> nodes,
+      int[] leaders) {
+    boolean loaded =
+        loadAware && findMaxNodeRate(lastRequestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / 2.0;
+    double[] loads = computeLoads(loaded ? lastRequestRates : Map.of(), leaders.length);
+    var lastSample = new LeaderPlanner(replicas, loads, nodes, leaders);
+    Set<Integer> nodeIds = new TreeSet<>(nodes.keySet());
+    nodeIds.removeIf(nodeId -> !planner.isImbalanced(nodeId));
+    nodeIds.removeIf(
+        nodeId -> !directory.getHealth(nodeId).isDegraded() && !lastSample.isImbalanced(nodeId));
+    imbalanceStartsNanos.keySet().retainAll(nodeIds);
+    nodeIds.forEach(
+        nodeId -> imbalanceStartsNanos.putIfAbsent(nodeId, context.clock().getNanoTime()));
+  }
+
+  private void relieveNodes(LeaderPlanner planner) {
+    List<Integer> nodeIds = new ArrayList<>();
+    imbalanceStartsNanos.forEach(
+        (nodeId, startNanos) -> {
+          Duration timeout =
+              monitor.areMovesCostly() && !planner.isOverloaded(nodeId)
+                  ? COSTLY_IMBALANCE_TIMEOUT
+                  : IMBALANCE_TIMEOUT;
+          if (directory.getHealth(nodeId).isDegraded()
+              || context.hasPassed(startNanos + timeout.toNanos())) {
+            nodeIds.add(nodeId);
+          }
+        });
+    planner.relieveNodes(nodeIds);
+    // An attempt in each plan would find a move in the noise of the rates.
+    nodeIds.stream()
+        .filter(nodeId -> !planner.isOverloaded(nodeId))
+        .forEach(imbalanceStartsNanos::remove);
+  }
+
+  /** {@code leaders} are those with which {@code planner} began. */
+  private void assignLeaders(LeaderPlanner planner, List<List<Integer>> replicas, int[] leaders) {
+    boolean costly = monitor.areMovesCostly();
     SortedMap<Integer, Integer> next = new TreeMap<>();
     for (int partition = 0; partition < leaders.length; partition++) {
       int leader = planner.getLeader(partition);
-      if (leader != leaders[partition] && monitor.areMovesCostly()) {
+      int defaultLeader = replicas.get(partition).getFirst();
+      boolean moved = leader != leaders[partition];
+      if (moved && costly) {
+        LOGGER.info(
+            "the leader of partition {} moves from node {} to node {}",
+            partition,
+            leaders[partition],
+            leader);
         holdEndsNanos.put(partition, context.computeDeadline(COSTLY_HOLD_TIME));
+        long intervalNanos =
+            (long) (LocalLeadership.WARM_UP_PERIOD.toNanos() / planner.getEvenLeaderCount(leader));
+        long endNanos = context.computeDeadline(Duration.ofNanos(intervalNanos));
+        warmUpEndsNanos.put(leader, endNanos);
+        warmUpEndsNanos.put(leaders[partition], endNanos);
       }
-      boolean assigned = leader != leaders[partition] || isAssigned(partition, leader);
-      if (assigned && leader != replicas.get(partition).getFirst() && weights.containsKey(leader)) {
+      boolean planned = moved || assignments.containsKey(partition);
+      if (!replicas.get(partition).contains(leader)) {
+        // During an election, the partition keeps its assignment.
+        leader = getPreferredLeader(partition, replicas.get(partition));
+      }
+      // Without an assignment, a partition returns to its default leader unchecked and later.
+      if (leader == defaultLeader
+          ? planned && costly && directory.findLeader(partition) != leader
+          : planned || costly || directory.getHealth(defaultLeader).isDegraded()) {
         next.put(partition, leader);
       }
     }
     assignments = next;
-  }
-
-  /** The mean rates remain high after a burst, so the last rates must confirm an imbalance. */
-  private boolean confirmImbalance(
-      List<List<Integer>> replicas, Map<Integer, Double> weights, int[] leaders) {
-    boolean loaded =
-        loadAware && findMaxNodeRate(lastRequestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / 2.0;
-    double[] loads = computeLoads(loaded ? lastRequestRates : Map.of(), leaders.length);
-    return new LeaderPlanner(replicas, loads, weights, leaders).isImbalanced();
   }
 
   private static double findMaxNodeRate(Map<Integer, Double> rates, int[] leaders) {

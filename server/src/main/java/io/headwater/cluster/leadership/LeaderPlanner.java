@@ -1,23 +1,32 @@
 package io.headwater.cluster.leadership;
 
+import io.headwater.cluster.model.NodeHealth;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Assigns leaders so that each node's <i>utilization</i>, its load divided by its weight, is near
- * the mean. A partition stays at its first replica, its <i>default</i> leader, where the balance
- * allows: sites of equal size agree on those, which saves their packets a hop.
+ * that of its peers. A partition stays at its first replica, its <i>default</i> leader, where the
+ * balance allows: sites of equal size agree on those, which saves their packets a hop.
+ *
+ * <p>Weights and loads only propose moves. Each one needs a target with spare capacity that stays
+ * within a bound, so wrong weights or loads cannot overload a node
+ * (journal/decisions/leader-placement.md).
  */
 final class LeaderPlanner {
-  /** Leaders move away above this multiple of the mean utilization. */
+  /** Leaders move away above this multiple of the even utilization. */
   private static final double MAX_UTILIZATION = 1.15;
 
   /** They move until, and return up to, this multiple. The gap absorbs the noise of the loads. */
@@ -26,127 +35,203 @@ final class LeaderPlanner {
   /** A leader moves only to a node with at most this share of its node's utilization. */
   private static final double MAX_TARGET_SHARE = 0.9;
 
+  /** The multiple of its even share that a node may reach with the leaders of an unusable one. */
+  private static final double MAX_EVICTION_SHARE = 2;
+
+  /** The multiple of its even number of leaders that a node may reach if those have little load. */
+  private static final double MAX_LEADER_COUNT_SHARE = 2;
+
   private final List<List<Integer>> replicas;
   private final double[] loads;
-  private final Map<Integer, Double> weights;
+  private final Map<Integer, NodeCapacity> nodes;
   private final int[] leaders;
-  private final SortedMap<Integer, Double> nodeLoads = new TreeMap<>();
-  private final double meanUtilization;
+  private final LeaderShares shares;
+  private final double meanPartitionLoad;
+  private final Map<Integer, Double> nodeLoads = new HashMap<>();
+  private final Map<Integer, Integer> leaderCounts = new HashMap<>();
+  private final Set<Integer> warmingNodeIds = new HashSet<>();
   private Set<Integer> heldPartitions = Set.of();
+  private boolean paced;
+  private boolean delaysIgnored;
 
   /**
    * @param replicas for each partition, the nodes that can lead it, with the default leader first
    * @param loads for each partition, a positive number
-   * @param weights the positive weight of each node that may get leaders
-   * @param leaders for each partition, its present leader, which may have no weight
+   * @param nodes the live nodes
+   * @param leaders for each partition, its present leader, which may be missing from {@code nodes}
    */
   LeaderPlanner(
-      List<List<Integer>> replicas, double[] loads, Map<Integer, Double> weights, int[] leaders) {
+      List<List<Integer>> replicas,
+      double[] loads,
+      Map<Integer, NodeCapacity> nodes,
+      int[] leaders) {
     this.replicas = replicas;
     this.loads = loads;
-    this.weights = weights;
+    this.nodes = nodes;
     this.leaders = leaders.clone();
-    weights.keySet().forEach(nodeId -> nodeLoads.put(nodeId, 0.0));
-    double totalLoad = 0;
+    shares = new LeaderShares(replicas, loads, nodes);
+    meanPartitionLoad = Arrays.stream(loads).average().orElse(0);
     for (int partition = 0; partition < leaders.length; partition++) {
-      addLoad(leaders[partition], loads[partition]);
-      totalLoad += loads[partition];
+      addLeaders(leaders[partition], 1, loads[partition]);
     }
-    meanUtilization = totalLoad / weights.values().stream().mapToDouble(weight -> weight).sum();
   }
 
   int getLeader(int partition) {
     return leaders[partition];
   }
 
-  /** Keeps {@code partitions} at their leaders, unless those have no weight. */
-  void holdPartitions(Set<Integer> partitions) {
-    heldPartitions = partitions;
+  double getEvenLeaderCount(int nodeId) {
+    return shares.getEvenLeaderCount(nodeId);
   }
 
-  /** Moves the leaders of nodes without a weight, the busiest partition first. */
+  /** Without load, a delay does not show that a node lacks capacity. */
+  void ignoreDelays() {
+    delaysIgnored = true;
+  }
+
+  /**
+   * Keeps {@code partitions} at their leaders, unless those are degraded or overloaded. Gives each
+   * node at most one leader, and none to {@code nodeIds}, except for those of unusable nodes.
+   */
+  void paceMoves(Set<Integer> partitions, Set<Integer> nodeIds) {
+    paced = true;
+    heldPartitions = partitions;
+    warmingNodeIds.addAll(nodeIds);
+  }
+
+  /** Moves the leaders of nodes with a weight of 0, the busiest partition first. */
   void evictLeaders() {
-    SortedSet<Integer> partitions =
-        new TreeSet<>(
-            Comparator.comparingDouble((Integer partition) -> -loads[partition])
-                .thenComparingInt(partition -> partition));
-    for (int partition = 0; partition < leaders.length; partition++) {
-      if (!weights.containsKey(leaders[partition])) {
-        partitions.add(partition);
-      }
-    }
-    for (int partition : partitions) {
-      replicas.get(partition).stream()
-          .filter(weights::containsKey)
-          .min(Comparator.comparingDouble(nodeId -> computeUtilization(nodeId, loads[partition])))
-          .ifPresent(nodeId -> moveLeader(partition, nodeId));
-    }
+    IntStream.range(0, leaders.length)
+        .filter(partition -> nodes.containsKey(leaders[partition]))
+        .filter(partition -> getNode(leaders[partition]).getWeight() == 0)
+        .boxed()
+        .sorted(Comparator.comparingDouble(partition -> -loads[partition]))
+        .toList()
+        .forEach(
+            partition ->
+                findEvictionTarget(partition).ifPresent(nodeId -> moveLeader(partition, nodeId)));
   }
 
   /** Returns partitions to their default leaders where that costs no balance. */
   void restoreDefaultLeaders() {
     int[] defaults = leaders.clone();
     for (int partition = 0; partition < leaders.length; partition++) {
-      if (weights.containsKey(replicas.get(partition).getFirst())
-          && !heldPartitions.contains(partition)) {
-        defaults[partition] = replicas.get(partition).getFirst();
+      int target = replicas.get(partition).getFirst();
+      if (target != leaders[partition] && !isHeld(partition) && hasCapacity(target, partition)) {
+        defaults[partition] = target;
       }
     }
-    double targetUtilization = TARGET_UTILIZATION * meanUtilization;
-    var restored = new LeaderPlanner(replicas, loads, weights, defaults);
+    if (Arrays.equals(defaults, leaders)) {
+      return;
+    }
     // Two nodes that lead each other's partitions can return them only together.
-    boolean restoreAll =
-        nodeLoads.keySet().stream()
-            .allMatch(
-                nodeId ->
-                    restored.computeUtilization(nodeId, 0)
-                        <= Math.max(targetUtilization, computeUtilization(nodeId, 0)));
+    boolean restoreAll = !paced && isAsBalanced(defaults);
     for (int partition = 0; partition < leaders.length; partition++) {
-      if (defaults[partition] != leaders[partition]
-          && (restoreAll
-              || !weights.containsKey(leaders[partition])
-              || computeUtilization(defaults[partition], loads[partition])
-                  <= Math.max(targetUtilization, computeUtilization(leaders[partition], 0)))) {
-        moveLeader(partition, defaults[partition]);
+      int target = defaults[partition];
+      if (target != leaders[partition] && (restoreAll || canRestore(partition, target))) {
+        moveLeader(partition, target);
       }
     }
   }
 
-  boolean isImbalanced() {
-    return nodeLoads.keySet().stream()
-        .anyMatch(nodeId -> computeUtilization(nodeId, 0) > MAX_UTILIZATION * meanUtilization);
+  /** Returns whether {@code nodeId} has a positive weight and too much load for it. */
+  boolean isImbalanced(int nodeId) {
+    return hasWeight(nodeId)
+        && computeUtilization(nodeId, 0) > MAX_UTILIZATION * shares.getEvenUtilization(nodeId);
   }
 
-  /** Moves leaders off the busiest nodes, for as long as a single move lowers one of them. */
-  void relieveBusiestNodes() {
-    SortedSet<Integer> candidates = new TreeSet<>(nodeLoads.keySet());
-    candidates.removeIf(
-        nodeId -> computeUtilization(nodeId, 0) <= MAX_UTILIZATION * meanUtilization);
+  /** Returns whether {@code nodeId} exceeds the bound on its load, as after elections. */
+  boolean isOverloaded(int nodeId) {
+    return getLoad(nodeId) - meanPartitionLoad / 2 > shares.getMaxLoad(nodeId);
+  }
+
+  /** Moves leaders off the imbalanced {@code nodeIds}, as long as a single move lowers one. */
+  void relieveNodes(Collection<Integer> nodeIds) {
+    SortedSet<Integer> candidates = new TreeSet<>(nodeIds);
+    candidates.removeIf(nodeId -> !isImbalanced(nodeId));
     while (!candidates.isEmpty()) {
       int busiest =
           Collections.max(
               candidates, Comparator.comparingDouble(nodeId -> computeUtilization(nodeId, 0)));
-      if (computeUtilization(busiest, 0) <= TARGET_UTILIZATION * meanUtilization
+      if (computeUtilization(busiest, 0) <= getTargetUtilization(busiest)
           || !tryRelieveNode(busiest)) {
         candidates.remove(busiest);
       }
     }
   }
 
+  private Optional<Integer> findEvictionTarget(int partition) {
+    List<Integer> targets =
+        replicas.get(partition).stream()
+            .filter(this::hasWeight)
+            .sorted(
+                Comparator.comparingDouble(nodeId -> computeUtilization(nodeId, loads[partition])))
+            .toList();
+    boolean unusable = getNode(leaders[partition]).isUnusable();
+    // Only the least utilized peer may exceed its bound, so the peers exceed it evenly.
+    return targets.stream()
+        .filter(
+            target ->
+                canMove(partition, target)
+                    || (unusable
+                        && target.equals(targets.getFirst())
+                        && hasCapacity(target, partition)
+                        && hasRoom(
+                            target, partition, MAX_EVICTION_SHARE * shares.getEvenLoad(target))))
+        .findFirst();
+  }
+
+  private boolean canRestore(int partition, int target) {
+    int leader = leaders[partition];
+    // While a replica is degraded, the next change of its weight would undo a mere exchange.
+    boolean settled =
+        replicas.get(partition).stream()
+            .filter(nodes::containsKey)
+            .noneMatch(nodeId -> getNode(nodeId).health().isDegraded());
+    double leaderUtilization = settled && hasWeight(leader) ? computeUtilization(leader, 0) : 0;
+    return canMove(partition, target)
+        && computeUtilization(target, loads[partition])
+            <= Math.max(getTargetUtilization(target), leaderUtilization);
+  }
+
+  private boolean isAsBalanced(int[] otherLeaders) {
+    var other = new LeaderPlanner(replicas, loads, nodes, otherLeaders);
+    return nodes.keySet().stream()
+        .filter(nodeId -> hasWeight(nodeId) && other.getLoad(nodeId) > getLoad(nodeId))
+        .allMatch(
+            nodeId ->
+                other.computeUtilization(nodeId, 0)
+                        <= Math.max(getTargetUtilization(nodeId), computeUtilization(nodeId, 0))
+                    && !other.isOverloaded(nodeId));
+  }
+
+  /** A paced plan first moves the partitions that must leave the node later anyway. */
   private boolean tryRelieveNode(int nodeId) {
+    List<Integer> partitions =
+        IntStream.range(0, leaders.length)
+            .filter(partition -> leaders[partition] == nodeId && !isHeld(partition))
+            .boxed()
+            .toList();
+    return (paced
+            && tryMoveOneLeader(
+                nodeId,
+                partitions.stream()
+                    .filter(partition -> replicas.get(partition).getFirst() != nodeId)
+                    .toList()))
+        || tryMoveOneLeader(nodeId, partitions);
+  }
+
+  private boolean tryMoveOneLeader(int nodeId, List<Integer> partitions) {
     double utilization = computeUtilization(nodeId, 0);
     double bestUtilization = utilization;
     int bestPartition = -1;
     int bestTarget = -1;
-    for (int partition = 0; partition < leaders.length; partition++) {
-      if (leaders[partition] != nodeId || heldPartitions.contains(partition)) {
-        continue;
-      }
+    for (int partition : partitions) {
       double remaining = computeUtilization(nodeId, -loads[partition]);
       // A move that only exchanges the two utilizations would be undone by noise.
       double maxResult = Math.max(remaining, (1 + MAX_TARGET_SHARE) / 2 * utilization);
       for (int target : replicas.get(partition)) {
-        if (weights.containsKey(target)
+        if (canMove(partition, target)
             && computeUtilization(target, 0) <= MAX_TARGET_SHARE * utilization) {
           double result = Math.max(remaining, computeUtilization(target, loads[partition]));
           boolean lessLoaded =
@@ -167,18 +252,92 @@ final class LeaderPlanner {
     return bestPartition >= 0;
   }
 
+  /** Beyond a bound, a move is allowed only if it does not raise the maximum of the two nodes. */
+  private boolean canMove(int partition, int target) {
+    int leader = leaders[partition];
+    return hasCapacity(target, partition)
+        && (hasRoom(target, partition, shares.getMaxLoad(target))
+            || getLoad(target) + loads[partition] <= getLoad(leader))
+        && getLeaderCount(target)
+            < Math.max(getMaxLeaderCount(target, leader), getLeaderCount(leader));
+  }
+
+  /** Clients wait for a slow {@code leader}, so its partitions have more load than it reports. */
+  private double getMaxLeaderCount(int target, int leader) {
+    NodeHealth health = getNode(leader).health();
+    return health.isDegraded() || (!delaysIgnored && NodeCapacity.isSaturated(health))
+        ? shares.getMaxLeaderCount(target)
+        : MAX_LEADER_COUNT_SHARE * shares.getEvenLeaderCount(target);
+  }
+
+  /** Up to its even share, {@code target} need only be as fast as the partition's leader. */
+  private boolean hasCapacity(int target, int partition) {
+    NodeCapacity leader = nodes.get(leaders[partition]);
+    if (leader == null
+        || !hasWeight(target)
+        || !getNode(target).receiving()
+        || (warmingNodeIds.contains(target) && !leader.isUnusable())) {
+      return false;
+    }
+    double ratio =
+        hasRoom(target, partition, shares.getEvenLoad(target)) ? 1 : NodeCapacity.SPARE_DELAY_RATIO;
+    return delaysIgnored
+        || NodeCapacity.getQueueingSeconds(getNode(target).health())
+            <= Math.max(
+                NodeCapacity.MAX_SPARE_DELAY_SECONDS,
+                NodeCapacity.getMaxDelaySeconds(leader.health()) / ratio);
+  }
+
+  /** Rounds to whole partitions. A busy partition counts as a mean one, or it could never move. */
+  private boolean hasRoom(int target, int partition, double maxLoad) {
+    return getLoad(target) + Math.min(loads[partition], meanPartitionLoad) / 2 <= maxLoad;
+  }
+
+  private boolean isHeld(int partition) {
+    NodeCapacity leader = nodes.get(leaders[partition]);
+    return heldPartitions.contains(partition)
+        && leader != null
+        && !leader.health().isDegraded()
+        && !isOverloaded(leaders[partition]);
+  }
+
+  private boolean hasWeight(int nodeId) {
+    return nodes.containsKey(nodeId) && getNode(nodeId).getWeight() > 0;
+  }
+
+  private NodeCapacity getNode(int nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId));
+  }
+
+  private double getLoad(int nodeId) {
+    return nodeLoads.getOrDefault(nodeId, 0.0);
+  }
+
+  private int getLeaderCount(int nodeId) {
+    return leaderCounts.getOrDefault(nodeId, 0);
+  }
+
+  private double getTargetUtilization(int nodeId) {
+    return TARGET_UTILIZATION * shares.getEvenUtilization(nodeId);
+  }
+
   private double computeUtilization(int nodeId, double addedLoad) {
-    return (Objects.requireNonNull(nodeLoads.get(nodeId)) + addedLoad)
-        / Objects.requireNonNull(weights.get(nodeId));
+    return (getLoad(nodeId) + addedLoad) / getNode(nodeId).getWeight();
   }
 
   private void moveLeader(int partition, int nodeId) {
-    addLoad(leaders[partition], -loads[partition]);
-    addLoad(nodeId, loads[partition]);
+    addLeaders(leaders[partition], -1, -loads[partition]);
+    addLeaders(nodeId, 1, loads[partition]);
+    if (paced) {
+      // The old leader carries the partition until the transfer has ended.
+      warmingNodeIds.add(leaders[partition]);
+      warmingNodeIds.add(nodeId);
+    }
     leaders[partition] = nodeId;
   }
 
-  private void addLoad(int nodeId, double load) {
-    nodeLoads.computeIfPresent(nodeId, (_, nodeLoad) -> nodeLoad + load);
+  private void addLeaders(int nodeId, int count, double load) {
+    leaderCounts.merge(nodeId, count, Integer::sum);
+    nodeLoads.merge(nodeId, load, Double::sum);
   }
 }

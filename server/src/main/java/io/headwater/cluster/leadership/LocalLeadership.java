@@ -60,7 +60,7 @@ public final class LocalLeadership {
    * Under load, a restarted node gets its partitions back over this time, while it compiles the
    * client path and fills its cache (journal/decisions/cpu-assignment.md).
    */
-  private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
+  static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
 
   /**
    * Under load, a stopping, slow or busy node spreads its transfers over this time

@@ -21,7 +21,7 @@ public final class NodeMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMonitor.class);
 
   /** Above this multiple of an equal share of the requests, the load explains delays. */
-  private static final double MAX_FAIR_LOAD_RATIO = 1.25;
+  private static final double MAX_FAIR_LOAD_RATIO = 1.15;
 
   /** The time in which a new leader's cache fills, if moves are costly. */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(60);
@@ -67,7 +67,10 @@ public final class NodeMonitor {
     roundTrips.handleProbe(senderNodeId, probe);
   }
 
-  /** A {@code starting} node, which replays its log or warms up, is busy and gets no verdict. */
+  /**
+   * A {@code starting} node, which replays its log or warms up, gets no verdict unless it leads or
+   * is degraded: an overloaded node replays its log too.
+   */
   public void handleTick(boolean starting) {
     roundTrips.sendProbe(directory.listReachableNodes());
     long elapsedNanos = context.clock().getNanoTime() - lastSampleNanos;
@@ -109,30 +112,41 @@ public final class NodeMonitor {
   }
 
   private SlowNodeDetector.Conditions assessConditions(boolean starting) {
-    List<Integer> peerIds = listPeers();
     List<Measurements> peers =
-        peerIds.stream()
-            .filter(directory::acceptsLeadership)
+        listPeers().stream()
+            .filter(directory::isReachable)
             .map(directory::getMeasurements)
             .toList();
     long localRate = measurements.sumRequestRates();
     long totalRate = localRate + peers.stream().mapToLong(Measurements::sumRequestRates).sum();
-    double fairRate = totalRate / (peerIds.size() + 1.0);
+    double fairRate = totalRate / (peers.size() + 1.0);
+    // The rate of a site that is overloaded can fall for a moment.
     movesCostly =
-        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE
+        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE / (movesCostly ? 4 : 1)
             && node.getStoreStatus().fileBytes() > context.config().node().memoryBytes();
     boolean busy =
         localRate
                 > Math.max(LeaderBalancer.MIN_BALANCED_REQUEST_RATE, MAX_FAIR_LOAD_RATIO * fairRate)
             || (movesCostly && !context.hasPassed(warmUpEndNanos));
+    int leaderCount = lastRequestCounts.size();
+    boolean exempt = starting && leaderCount == 0 && !detector.getHealth().isDegraded();
     return new SlowNodeDetector.Conditions(
         peers.stream()
             .map(Measurements::health)
-            .filter(peer -> !starting && !peer.delays().isEmpty())
+            .filter(peer -> !exempt && !peer.delays().isEmpty())
             .toList(),
-        peerIds.size() - peers.size(),
+        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE
+            && leaderCount - 1 >= computeEvenLeaderCount(),
         busy,
         movesCostly);
+  }
+
+  private double computeEvenLeaderCount() {
+    return node.getReplicas().values().stream()
+        .map(replica -> replica.getRaftGroup().getStatus().membership().voters())
+        .mapToDouble(
+            voters -> 1.0 / Math.max(1, voters.stream().filter(directory::isReachable).count()))
+        .sum();
   }
 
   /** Omits the partitions that this node has not led for the whole period. */

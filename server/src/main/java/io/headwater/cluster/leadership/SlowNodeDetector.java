@@ -4,16 +4,20 @@ import io.headwater.cluster.model.NodeHealth;
 import io.headwater.cluster.model.Resource;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lowers the local node's leader weight while its delays far exceed its peers', and raises it in
- * steps afterwards. A <i>severe</i> delay sets it to 0. Any other counts only if the node's load
- * does not explain it, and sheds no more than the peers can take (journal/decisions/slow-nodes.md).
+ * steps afterwards. It reaches 0 only if the delay persists at a lower weight, which tells a fault
+ * from an overload. {@link LeaderPlanner} bounds what the peers take
+ * (journal/decisions/leader-placement.md).
  */
 final class SlowNodeDetector {
   static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);
@@ -22,12 +26,12 @@ final class SlowNodeDetector {
    * What the node knows besides its delays.
    *
    * @param peers the nodes that could take its leaders; without any, it counts as fast
-   * @param absentPeerCount the further such nodes that are down or accept no leaders
+   * @param excessLeaders whether it has more than its even number of leaders
    * @param busy whether it has more than its share of the requests, or new leaders with cold caches
    * @param costlyMoves see {@link NodeMonitor#areMovesCostly}
    */
   record Conditions(
-      List<NodeHealth> peers, int absentPeerCount, boolean busy, boolean costlyMoves) {}
+      List<NodeHealth> peers, boolean excessLeaders, boolean busy, boolean costlyMoves) {}
 
   /** A resource is slow above {@code minDelay}, and above {@code ratio} times the peers' median. */
   private record Threshold(double minDelay, double ratio, double severeDelay) {
@@ -37,7 +41,8 @@ final class SlowNodeDetector {
         case COMPACTION -> new Threshold(0.9, 1.5, Double.POSITIVE_INFINITY);
         case DISK_READ -> new Threshold(0.005, 5, 0.04);
         case CPU -> new Threshold(0.005, 5, 0.03);
-        case TASK_QUEUE -> new Threshold(0.005, 5, Double.POSITIVE_INFINITY);
+        case TASK_QUEUE ->
+            new Threshold(NodeCapacity.SATURATION_DELAY_SECONDS, 5, Double.POSITIVE_INFINITY);
         // A majority hides the syncs of one node.
         case DISK_SYNC -> new Threshold(0.05, 5, Double.POSITIVE_INFINITY);
         case NETWORK -> new Threshold(0.005, 5, 0.02);
@@ -49,33 +54,31 @@ final class SlowNodeDetector {
    * Numbers of samples.
    *
    * @param detectionCount the slow ones before a decrease; a quarter as many may be fast meanwhile
-   * @param holdCount the fast ones before the first increase. Each increase that fails doubles
-   *     them.
-   * @param stepCount the fast ones before each further increase
+   * @param confirmationCount the severe ones, after a decrease, before the weight becomes 0
+   * @param stepCount the fast ones before an increase. Each failure at a weight doubles them for
+   *     that weight.
    */
-  private record Timing(int detectionCount, int holdCount, int stepCount) {
-    int getWindowCount() {
-      return detectionCount + detectionCount / 4;
-    }
-  }
+  private record Timing(int detectionCount, int confirmationCount, int stepCount) {}
 
   /** A single pause is not detected, and leaders move before the next decrease. */
-  private static final Timing FAST_TIMING = new Timing(4, 5, 5);
+  private static final Timing FAST_TIMING = new Timing(4, 4, 5);
 
-  /** Outlasts a short period of steal time, and the filling of a cache. */
-  private static final Timing COSTLY_TIMING = new Timing(10, 90, 30);
+  /** Outlasts a short period of steal time, yet empties a faulty node within 30 s. */
+  private static final Timing COSTLY_TIMING = new Timing(10, 7, 10);
 
   private static final int MEAN_SAMPLE_COUNT = 5;
-  private static final int MAX_HOLD_SAMPLE_COUNT = 360;
-  private static final int MAX_BACKOFF_FACTOR = 32;
+  private static final int MAX_HOLD_SAMPLE_COUNT = 180;
 
-  /** After this many steps' fast samples, the last increase does not explain a new delay. */
-  private static final int PROBATION_STEP_COUNT = 6;
+  /** A slow sample cancels this many fast ones, so a rare one cannot prevent an increase. */
+  private static final int SLOW_SAMPLE_PENALTY = 3;
+
+  /** After this many samples, the last increase does not explain a new delay. */
+  private static final int PROBATION_SAMPLE_COUNT = 60;
 
   private static final double WEIGHT_STEP = 0.25;
 
-  /** The share of their total weight that a node and its peers may shed, but at least 1. */
-  private static final double MAX_SHED_SHARE = 0.25;
+  /** From this queueing delay, a single step does not suffice. */
+  private static final double OVERLOAD_DELAY_SECONDS = 0.08;
 
   private final Deque<Map<Resource, Double>> samples = new ArrayDeque<>();
 
@@ -85,8 +88,13 @@ final class SlowNodeDetector {
   private final Deque<Boolean> severeVerdicts = new ArrayDeque<>();
   private NodeHealth health = NodeHealth.UNMEASURED;
   private int fastSampleCount;
-  private int backoffFactor = 1;
-  private boolean recentlyIncreased;
+  private int samplesSinceChange;
+  private boolean lastChangeWasIncrease;
+
+  /** The weight at which the last increases failed, and how often. */
+  private double failedWeight;
+
+  private int failureCount;
 
   NodeHealth getHealth() {
     return health;
@@ -96,86 +104,138 @@ final class SlowNodeDetector {
   void addSample(Map<Resource, Double> delays, Conditions conditions) {
     Timing timing = conditions.costlyMoves() ? COSTLY_TIMING : FAST_TIMING;
     appendToWindow(samples, delays, MEAN_SAMPLE_COUNT);
-    List<Resource> slowResources = listSlowResources(delays, conditions.peers());
-    Resource severe =
-        slowResources.stream()
-            .filter(
-                resource ->
-                    delays.getOrDefault(resource, 0.0)
-                        > Threshold.selectThreshold(resource).severeDelay())
-            .findFirst()
-            .orElse(null);
-    Resource slow =
-        slowResources.stream()
-            .filter(
-                resource ->
-                    severe == null
-                        ? !conditions.busy() || !followsLoad(resource)
-                        : resource == severe)
-            .findFirst()
-            .orElse(null);
-    appendToWindow(severeVerdicts, severe != null, FAST_TIMING.getWindowCount());
-    appendToWindow(slowVerdicts, slow != null, timing.getWindowCount());
-    fastSampleCount = slowResources.isEmpty() ? fastSampleCount + 1 : 0;
+    health = new NodeHealth(health.leaderWeight(), health.slowResource(), computeMeanDelays());
+    samplesSinceChange = Math.min(samplesSinceChange + 1, MAX_HOLD_SAMPLE_COUNT);
+    boolean peersOverloaded = arePeersOverloaded(conditions.peers());
+    List<Resource> slowResources =
+        new ArrayList<>(
+            peersOverloaded ? List.of() : listSlowResources(delays, conditions.peers()));
+    boolean stolen = slowResources.contains(Resource.CPU_STEAL);
+    if (!hasLongQueues(conditions.peers())) {
+      slowResources.remove(Resource.CPU_STEAL);
+    }
+    Resource severe = findSevereResource(slowResources, delays);
+    Resource slow = findCause(slowResources, severe, conditions);
+    int severeCount = hasDecreased() ? timing.confirmationCount() : FAST_TIMING.detectionCount();
+    boolean severeDetected = recordVerdict(severeVerdicts, severe != null, severeCount);
+    boolean slowDetected = recordVerdict(slowVerdicts, slow != null, timing.detectionCount());
+    // More leaders would probably saturate a node whose steal time has not ended.
+    boolean fast = slowResources.isEmpty() && !(stolen && health.leaderWeight() >= 2 * WEIGHT_STEP);
+    fastSampleCount =
+        Math.clamp(fastSampleCount + (fast ? 1 : -SLOW_SAMPLE_PENALTY), 0, MAX_HOLD_SAMPLE_COUNT);
+    if (slow != null && (severeDetected || slowDetected)) {
+      changeWeight(computeLowerWeight(severeDetected, conditions), slow);
+    } else if (health.isDegraded()
+        && fastSampleCount >= (peersOverloaded ? timing.stepCount() : computeHoldCount(timing))) {
+      changeWeight(health.leaderWeight() + WEIGHT_STEP, health.slowResource());
+    } else if (health.leaderWeight() >= failedWeight
+        && samplesSinceChange > PROBATION_SAMPLE_COUNT) {
+      failureCount = 0;
+    }
+  }
+
+  private static @Nullable Resource findSevereResource(
+      List<Resource> slowResources, Map<Resource, Double> delays) {
+    return slowResources.stream()
+        .filter(
+            resource ->
+                delays.getOrDefault(resource, 0.0)
+                    > Threshold.selectThreshold(resource).severeDelay())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Steal time delays every probe. The node's load explains other delays, unless severe. */
+  private static @Nullable Resource findCause(
+      List<Resource> slowResources, @Nullable Resource severe, Conditions conditions) {
+    if (severe != null && !slowResources.contains(Resource.CPU_STEAL)) {
+      return severe;
+    }
+    boolean loaded = conditions.busy() || conditions.excessLeaders();
+    return slowResources.stream()
+        .filter(resource -> !loaded || !followsLoad(resource))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasDecreased() {
+    return health.isDegraded() && !lastChangeWasIncrease;
+  }
+
+  private boolean isOnProbation() {
+    return lastChangeWasIncrease && samplesSinceChange <= PROBATION_SAMPLE_COUNT;
+  }
+
+  private double computeLowerWeight(boolean severe, Conditions conditions) {
     double weight = health.leaderWeight();
-    if (severe != null && isDetected(severeVerdicts, FAST_TIMING)) {
-      weight = 0;
-    } else if (slow != null && isDetected(slowVerdicts, timing)) {
-      weight = computeLowerWeight(slow, conditions);
-    } else if (health.isDegraded() && fastSampleCount >= computeRequiredFastCount(timing)) {
-      weight += WEIGHT_STEP;
+    if (conditions.excessLeaders()) {
+      // Its peers may have had no capacity, so the node has not yet shown that less load is slow.
+      return Math.min(weight, Math.max(2 * WEIGHT_STEP, weight - WEIGHT_STEP));
     }
-    Resource cause = weight < health.leaderWeight() ? slow : health.slowResource();
-    updateBackoff(weight, timing);
-    health = new NodeHealth(weight, weight < 1 ? cause : null, computeMeanDelays());
-  }
-
-  private void updateBackoff(double newWeight, Timing timing) {
-    if (newWeight != health.leaderWeight()) {
-      boolean increased = newWeight > health.leaderWeight();
-      if (recentlyIncreased && !increased) {
-        backoffFactor = Math.min(2 * backoffFactor, MAX_BACKOFF_FACTOR);
-      }
-      recentlyIncreased = increased;
-      slowVerdicts.clear();
-      severeVerdicts.clear();
-      fastSampleCount = 0;
-    } else if (!health.isDegraded()) {
-      recentlyIncreased &= fastSampleCount <= PROBATION_STEP_COUNT * timing.stepCount();
-      backoffFactor = fastSampleCount > MAX_HOLD_SAMPLE_COUNT ? 1 : backoffFactor;
+    if (severe && hasDecreased()) {
+      return 0;
     }
+    boolean moderate =
+        !severe
+            && conditions.costlyMoves()
+            && NodeCapacity.getQueueingSeconds(health) < OVERLOAD_DELAY_SECONDS;
+    return Math.max(0, weight - (moderate || isOnProbation() ? 1 : 2) * WEIGHT_STEP);
   }
 
-  /** An increase that has held suggests that the fault has ended. */
-  private int computeRequiredFastCount(Timing timing) {
-    int holdCount = Math.min(backoffFactor * timing.holdCount(), MAX_HOLD_SAMPLE_COUNT);
-    return recentlyIncreased ? Math.max(timing.stepCount(), holdCount / 4) : holdCount;
-  }
-
-  /** Returns the current weight if the peers can take no more. */
-  private double computeLowerWeight(Resource resource, Conditions conditions) {
-    double current = health.leaderWeight();
-    // A slow device delays even a small share of the requests.
-    boolean device = resource == Resource.DISK_READ || resource == Resource.NETWORK;
-    double weight = Math.max(0, current - (recentlyIncreased ? 1 : 2) * WEIGHT_STEP);
-    return device && canShedWeight(0, conditions)
-        ? 0
-        : canShedWeight(weight, conditions) ? weight : current;
-  }
-
-  private boolean canShedWeight(double newWeight, Conditions conditions) {
-    double shedWeight = 1 - newWeight + conditions.absentPeerCount();
-    for (NodeHealth peer : conditions.peers()) {
-      // A degraded peer with the same weight may take the same step before it hears of this one.
-      boolean concurrent = peer.isDegraded() && peer.leaderWeight() == health.leaderWeight();
-      shedWeight += 1 - (concurrent ? newWeight : peer.leaderWeight());
+  private void changeWeight(double weight, @Nullable Resource cause) {
+    if (weight == health.leaderWeight()) {
+      return;
     }
-    int nodeCount = 1 + conditions.peers().size() + conditions.absentPeerCount();
-    return shedWeight <= Math.max(1, MAX_SHED_SHARE * nodeCount);
+    if (weight < health.leaderWeight() && isOnProbation()) {
+      failedWeight = health.leaderWeight();
+      failureCount++;
+    }
+    lastChangeWasIncrease = weight > health.leaderWeight();
+    samplesSinceChange = 0;
+    fastSampleCount = 0;
+    slowVerdicts.clear();
+    severeVerdicts.clear();
+    health = new NodeHealth(weight, weight < 1 ? cause : null, health.delays());
+  }
+
+  /** The end of steal time is measured, so that cause needs no backoff. */
+  private int computeHoldCount(Timing timing) {
+    boolean backoff =
+        health.leaderWeight() + WEIGHT_STEP == failedWeight
+            && (health.slowResource() != Resource.CPU_STEAL
+                || health.getDelay(Resource.CPU_STEAL)
+                    > Threshold.selectThreshold(Resource.CPU_STEAL).minDelay() / 2);
+    return (int)
+        Math.min(
+            Math.scalb((double) timing.stepCount(), backoff ? failureCount : 0),
+            MAX_HOLD_SAMPLE_COUNT);
+  }
+
+  /** Returns whether this node's queues are long, and much longer than half of its peers'. */
+  private boolean hasLongQueues(List<NodeHealth> peers) {
+    return !peers.isEmpty()
+        && NodeCapacity.getQueueingSeconds(health)
+            > Math.max(
+                NodeCapacity.SATURATION_DELAY_SECONDS,
+                NodeCapacity.SPARE_DELAY_RATIO * computeMedianQueueingSeconds(peers));
+  }
+
+  /** Returns whether most peers are saturated, and requests would be faster at this node. */
+  private boolean arePeersOverloaded(List<NodeHealth> peers) {
+    return !peers.isEmpty()
+        && computeMedianQueueingSeconds(peers)
+            > Math.max(
+                NodeCapacity.SATURATION_DELAY_SECONDS,
+                NodeCapacity.SPARE_DELAY_RATIO * NodeCapacity.getMaxDelaySeconds(health));
+  }
+
+  private static double computeMedianQueueingSeconds(List<NodeHealth> peers) {
+    double[] delays =
+        peers.stream().mapToDouble(NodeCapacity::getQueueingSeconds).sorted().toArray();
+    return delays[(delays.length - 1) / 2];
   }
 
   private List<Resource> listSlowResources(Map<Resource, Double> delays, List<NodeHealth> peers) {
-    Map<Resource, Double> means = computeMeanDelays();
     return Stream.of(Resource.values())
         .filter(
             resource -> {
@@ -184,7 +244,7 @@ final class SlowNodeDetector {
               // The peers report means, which lag when all nodes slow down together.
               return !peers.isEmpty()
                   && delay > threshold.minDelay()
-                  && Math.min(delay, means.getOrDefault(resource, 0.0))
+                  && Math.min(delay, health.getDelay(resource))
                       > threshold.ratio() * computeMedian(peers, resource);
             })
         .toList();
@@ -216,8 +276,11 @@ final class SlowNodeDetector {
     return means;
   }
 
-  private static boolean isDetected(Deque<Boolean> verdicts, Timing timing) {
-    return verdicts.stream().filter(verdict -> verdict).count() >= timing.detectionCount();
+  /** Returns whether {@code verdict} and {@code requiredCount} of the last verdicts are true. */
+  private static boolean recordVerdict(
+      Deque<Boolean> verdicts, boolean verdict, int requiredCount) {
+    appendToWindow(verdicts, verdict, requiredCount + requiredCount / 4);
+    return verdict && Collections.frequency(verdicts, true) >= requiredCount;
   }
 
   private static <T> void appendToWindow(Deque<T> window, T element, int maxSize) {

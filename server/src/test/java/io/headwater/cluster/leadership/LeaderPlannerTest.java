@@ -2,6 +2,8 @@ package io.headwater.cluster.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.NodeHealth;
+import io.headwater.cluster.model.Resource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -68,11 +70,81 @@ class LeaderPlannerTest {
     assertThat(sumLoads(5, loads, leaders)).containsExactly(10, 10, 5, 10, 10);
   }
 
+  @Test
+  void noSequenceOfWeightsAndBacklogsGivesANodeAQuarterAboveItsShare() {
+    List<List<Integer>> replicas = createReplicas(5, 32);
+    double[] loads = IntStream.range(0, 32).mapToDouble(_ -> 1).toArray();
+    int[] leaders = replicas.stream().mapToInt(List::getFirst).toArray();
+    var random = new Random(1);
+
+    for (int round = 0; round < 5000; round++) {
+      Map<Integer, NodeCapacity> nodes = new TreeMap<>();
+      for (int nodeId = 0; nodeId < 5; nodeId++) {
+        NodeCapacity node =
+            createNode(random.nextInt(5) / 4.0, Resource.TASK_QUEUE, random.nextDouble(0.03));
+        nodes.put(nodeId, new NodeCapacity(node.health(), random.nextInt(3) > 0));
+      }
+      leaders = planForNodes(replicas, loads, nodes, leaders);
+      assertThat(Arrays.stream(sumLoads(5, loads, leaders))).allMatch(count -> count <= 8);
+    }
+  }
+
+  @Test
+  void onlyUnusableNodesAreEmptiedBeyondTheBound() {
+    NodeCapacity fast = createNode(1, Resource.CPU, 0.002);
+    NodeCapacity stolen = createNode(0, Resource.CPU_STEAL, 0.1);
+    NodeCapacity faulty = createNode(0, Resource.DISK_READ, 0.1);
+
+    assertThat(planLeaderCounts(fast, fast, fast, stolen, stolen)).startsWith(8, 8, 8);
+    assertThat(planLeaderCounts(fast, fast, fast, faulty, faulty))
+        .containsExactlyInAnyOrder(11, 11, 10, 0, 0);
+    assertThat(planLeaderCounts(fast, faulty, faulty, faulty, faulty)).startsWith(13);
+  }
+
+  @Test
+  void saturatedNodeGetsNoLeaderAndItsPeersDoNotMakeUpForIt() {
+    NodeCapacity fast = createNode(1, Resource.CPU, 0.002);
+    NodeCapacity saturated = createNode(1, Resource.CPU, 0.06);
+    NodeCapacity faulty = createNode(0, Resource.DISK_READ, 0.1);
+
+    assertThat(planLeaderCounts(saturated, fast, saturated, fast, faulty))
+        .containsExactly(7, 8, 7, 8, 2);
+  }
+
   private static int[] planLeaders(
       List<List<Integer>> replicas, double[] loads, Map<Integer, Double> weights, int[] leaders) {
-    var planner = new LeaderPlanner(replicas, loads, weights, leaders);
+    Map<Integer, NodeCapacity> nodes = new TreeMap<>();
+    weights.forEach(
+        (nodeId, weight) -> nodes.put(nodeId, createNode(weight, Resource.CPU_STEAL, 0)));
+    return planForNodes(replicas, loads, nodes, leaders);
+  }
+
+  private static NodeCapacity createNode(double weight, Resource cause, double queueingSeconds) {
+    return new NodeCapacity(
+        new NodeHealth(
+            weight, weight < 1 ? cause : null, Map.of(Resource.TASK_QUEUE, queueingSeconds)),
+        /* receiving= */ true);
+  }
+
+  /** Returns the leader counts of five {@code nodes} with 32 equal partitions, after one plan. */
+  private static double[] planLeaderCounts(NodeCapacity... nodes) {
+    List<List<Integer>> replicas = createReplicas(5, 32);
+    double[] loads = IntStream.range(0, 32).mapToDouble(_ -> 1).toArray();
+    Map<Integer, NodeCapacity> nodesById = new TreeMap<>();
+    IntStream.range(0, 5).forEach(nodeId -> nodesById.put(nodeId, nodes[nodeId]));
+    int[] defaults = replicas.stream().mapToInt(List::getFirst).toArray();
+    return sumLoads(5, loads, planForNodes(replicas, loads, nodesById, defaults));
+  }
+
+  private static int[] planForNodes(
+      List<List<Integer>> replicas,
+      double[] loads,
+      Map<Integer, NodeCapacity> nodes,
+      int[] leaders) {
+    var planner = new LeaderPlanner(replicas, loads, nodes, leaders);
+    planner.evictLeaders();
     planner.restoreDefaultLeaders();
-    planner.relieveBusiestNodes();
+    planner.relieveNodes(nodes.keySet());
     return IntStream.range(0, leaders.length).map(planner::getLeader).toArray();
   }
 

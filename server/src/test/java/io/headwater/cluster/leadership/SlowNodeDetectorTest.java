@@ -6,10 +6,8 @@ import io.headwater.cluster.model.NodeHealth;
 import io.headwater.cluster.model.Resource;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeDetectorTest {
@@ -32,27 +30,71 @@ class SlowNodeDetectorTest {
     assertThat(Collections.frequency(weights, 0.75)).isLessThan(SAMPLES_PER_HOUR / 30);
   }
 
-  /** The load that one node sheds saturates the next, so a detector without a limit would cycle. */
   @Test
-  void overloadNeverShedsMoreThanAQuarterOfTheWeight() {
-    List<SlowNodeDetector> detectors = Stream.generate(SlowNodeDetector::new).limit(5).toList();
+  void stealTimeWithoutQueuesIsNotSlow() {
+    var detector = new SlowNodeDetector();
 
-    for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
-      List<NodeHealth> healths = detectors.stream().map(SlowNodeDetector::getHealth).toList();
-      int saturatedIndex =
-          healths.indexOf(
-              Collections.max(healths, Comparator.comparingDouble(NodeHealth::leaderWeight)));
-      for (int index = 0; index < 5; index++) {
-        List<NodeHealth> peers = new ArrayList<>(healths);
-        peers.remove(index);
-        detectors
-            .get(index)
-            .addSample(
-                createDelays(index == saturatedIndex ? 0.1 : 0.001), createConditions(peers));
-      }
-      assertThat(healths.stream().mapToDouble(NodeHealth::leaderWeight).sum())
-          .isGreaterThanOrEqualTo(3.75);
+    addSamples(detector, 100, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.005));
+
+    assertThat(detector.getHealth().isDegraded()).isFalse();
+  }
+
+  @Test
+  void severeDelayThatEndsAtHalfTheLoadDoesNotEmptyTheNode() {
+    var detector = new SlowNodeDetector();
+
+    addSamples(detector, 8, Map.of(Resource.NETWORK, 0.045));
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(0.5);
+    addSamples(detector, 20, Map.of());
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(1);
+  }
+
+  @Test
+  void faultyNodeIsEmptiedAndOccasionalSlowSamplesDoNotPreventItsReturn() {
+    var detector = new SlowNodeDetector();
+
+    addSamples(detector, 11, Map.of(Resource.DISK_READ, 0.05));
+    assertThat(detector.getHealth().leaderWeight()).isZero();
+    for (int period = 0; period < 8; period++) {
+      addSamples(detector, 8, Map.of());
+      addSamples(detector, 1, Map.of(Resource.DISK_READ, 0.05));
     }
+
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(1);
+  }
+
+  @Test
+  void nodeWithExcessLeadersIsNeverUnusable() {
+    var detector = new SlowNodeDetector();
+    var conditions =
+        new SlowNodeDetector.Conditions(
+            List.of(FAST_PEER),
+            /* excessLeaders= */ true,
+            /* busy= */ true,
+            /* costlyMoves= */ true);
+
+    for (int sample = 0; sample < 100; sample++) {
+      detector.addSample(createDelays(0.2), conditions);
+    }
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(1);
+    for (int sample = 0; sample < 100; sample++) {
+      detector.addSample(Map.of(Resource.DISK_READ, 0.08), conditions);
+    }
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(0.5);
+  }
+
+  @Test
+  void slowNodeTakesItsLeadersBackFromSlowerPeers() {
+    var detector = new SlowNodeDetector();
+    addSamples(detector, 11, Map.of(Resource.DISK_READ, 0.05));
+    var overloadedPeer = new NodeHealth(1, null, createDelays(0.3));
+
+    for (int sample = 0; sample < 20; sample++) {
+      detector.addSample(
+          Map.of(Resource.DISK_READ, 0.05), createConditions(List.of(overloadedPeer)));
+    }
+
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(1);
   }
 
   @Test
@@ -79,8 +121,23 @@ class SlowNodeDetectorTest {
     }
   }
 
+  /** Adds the samples of a node with fast peers, an even share and costly moves. */
+  private static void addSamples(
+      SlowNodeDetector detector, int sampleCount, Map<Resource, Double> delays) {
+    var conditions =
+        new SlowNodeDetector.Conditions(
+            List.of(FAST_PEER),
+            /* excessLeaders= */ false,
+            /* busy= */ false,
+            /* costlyMoves= */ true);
+    for (int sample = 0; sample < sampleCount; sample++) {
+      detector.addSample(delays, conditions);
+    }
+  }
+
   private static SlowNodeDetector.Conditions createConditions(List<NodeHealth> peers) {
-    return new SlowNodeDetector.Conditions(peers, 0, /* busy= */ false, /* costlyMoves= */ false);
+    return new SlowNodeDetector.Conditions(
+        peers, /* excessLeaders= */ false, /* busy= */ false, /* costlyMoves= */ false);
   }
 
   private static Map<Resource, Double> createDelays(double queueSeconds) {
