@@ -28,6 +28,7 @@ final class Deployment {
   final SimulatedNetwork network;
   final List<Site> sites = new ArrayList<>();
   final PacketFaults packets = new PacketFaults(this);
+  final RollingUpgrade upgrade = new RollingUpgrade(this);
   final CommitHistory history;
   final Clients clients;
   final Operator operator;

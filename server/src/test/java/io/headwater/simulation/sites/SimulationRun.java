@@ -42,6 +42,7 @@ final class SimulationRun {
   private final long rangeSeed;
   private final boolean takeoversOnly;
   private final boolean automaticFailover;
+  private final boolean upgrading;
   private final List<FaultInjector.Fault> faults;
 
   SimulationRun(long seed, boolean traced) {
@@ -54,6 +55,7 @@ final class SimulationRun {
     rangeSeed = findRangeSeed(seed);
     boolean extended = rangeSeed >= FIRST_EXTENDED_SEED;
     automaticFailover = rangeSeed >= FIRST_FAILOVER_SEED;
+    upgrading = seed % 11 == 10;
     takeoversOnly =
         extended ? !automaticFailover && random.nextBoolean() : rangeSeed >= FIRST_TAKEOVER_SEED;
     RunParameters parameters = RunParameters.drawParameters(random);
@@ -180,6 +182,9 @@ final class SimulationRun {
       } else {
         injector.injectFault();
       }
+      if (upgrading) {
+        deployment.upgrade.runStep();
+      }
       deployment.runFor(
           Duration.ofMillis((long) (Math.min(3, random.nextExponential()) * meanGapMillis)));
     }
@@ -192,6 +197,9 @@ final class SimulationRun {
     }
     if (faults.contains(FaultInjector.Fault.PERMANENT_SINK_PAUSE)) {
       SingleWritableSite.checkWithPausedSinks(deployment);
+    }
+    if (upgrading) {
+      finishUpgrade();
     }
     var convergence = new Convergence(deployment);
     if (random.nextInt(5) == 0) {
@@ -211,6 +219,12 @@ final class SimulationRun {
             source,
             RunParameters.pickElement(deployment.random, List.of(TimelyFailover.Outage.values())))
         .run();
+    deployment.leaseFaultEndNanos = deployment.simulator.getNanoTime();
+  }
+
+  private void finishUpgrade() {
+    deployment.leaseFaultEndNanos = Long.MAX_VALUE;
+    deployment.upgrade.finishUpgrade();
     deployment.leaseFaultEndNanos = deployment.simulator.getNanoTime();
   }
 

@@ -19,7 +19,6 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.PartitionStore;
-import io.headwater.transport.ClusterVersionRange;
 import io.headwater.wal.HighWaterMark;
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
@@ -119,7 +118,7 @@ final class SiteNode {
     diskReadDelays = new DelayMeter(process.getClock());
     NodeResources resources =
         new NodeResources(
-            ClusterVersionRange.SUPPORTED,
+            deployment.upgrade.getBuild(this),
             deployment.parameters.tinyLog() ? TINY_RAFT_CONFIG : SMALL_RAFT_CONFIG,
             new LogEnvironment(
                 deployment.diskDecorator.apply(disk),
