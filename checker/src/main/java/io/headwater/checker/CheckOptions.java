@@ -12,6 +12,7 @@ import io.headwater.config.Units;
 import io.headwater.local.CredentialsOptions;
 import io.headwater.local.DeploymentOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,13 @@ final class CheckOptions {
       description =
           "The fault mix; repeat a name to weight it. Default: all of ${COMPLETION-CANDIDATES} that suit replication.failover.")
   @Nullable List<String> faultNames;
+
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "LAUNCHER",
+      description =
+          "After the faults, upgrade the local sites node by node to the release of this bin/headwater.")
+  @Nullable Path upgradeLauncher;
 
   @Option(
       names = "--fault-duration",
@@ -159,6 +167,14 @@ final class CheckOptions {
         && (faultNames != null || smallBounds || basePort != null || !configOverrides.isEmpty())) {
       throw new IllegalArgumentException(
           "--faults, --small-bounds, --base-port and --set apply only without --site");
+    }
+    if (upgradeLauncher != null && !clientAddresses.isEmpty()) {
+      throw new IllegalArgumentException("--upgrade-to applies only without --site");
+    }
+    if (upgradeLauncher != null
+        && !(Files.isRegularFile(upgradeLauncher) && Files.isExecutable(upgradeLauncher))) {
+      throw new IllegalArgumentException(
+          "--upgrade-to is %s; expected the bin/headwater of a release".formatted(upgradeLauncher));
     }
     Stream.of(duration, faultDuration, recoveryTimeout).forEach(Units::parseDuration);
     var _ = getClockTolerance();

@@ -4,6 +4,7 @@ import io.headwater.checker.faults.FailoverRunbook;
 import io.headwater.checker.faults.FaultContext;
 import io.headwater.checker.faults.FaultInjector;
 import io.headwater.checker.faults.Operator;
+import io.headwater.checker.faults.RollingUpgrade;
 import io.headwater.checker.faults.SinkVerifier;
 import io.headwater.checker.history.Event;
 import io.headwater.checker.history.Operation;
@@ -101,7 +102,11 @@ final class RecordingRun {
             Units.parseDuration(options.faultDuration),
             options.smallBounds,
             options.getFailoverTimeout());
-    return new FaultInjector(context).injectFaults(options.listFaults(), duration);
+    Site source = new FaultInjector(context).injectFaults(options.listFaults(), duration);
+    if (options.upgradeLauncher != null) {
+      new RollingUpgrade(context, options.upgradeLauncher).upgradeSites(source);
+    }
+    return source;
   }
 
   private void readFinalState(

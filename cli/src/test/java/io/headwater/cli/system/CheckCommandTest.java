@@ -67,6 +67,22 @@ class CheckCommandTest {
   }
 
   @Test
+  void rollingUpgradeKeepsAllPromises() throws IOException {
+    CommandResult result =
+        runCheck(
+            "--dir=" + directory,
+            "--faults=switchover",
+            "--upgrade-to=" + new NextBuild(directory).getLauncher(),
+            "--duration=1s",
+            "--fault-duration=2s",
+            "--rate=100",
+            "--set=cluster.partition_count=6");
+
+    result.assertSuccess();
+    assertThat(result.errors()).contains("cluster_version=" + NextBuild.CLUSTER_VERSION);
+  }
+
+  @Test
   void exitsWithOneOnAViolation() throws IOException {
     Path file = directory.resolve("history.jsonl.gz");
     try (var recorder = new Recorder(file, 1, List.of(SOURCE), Duration.ZERO)) {
@@ -84,6 +100,7 @@ class CheckCommandTest {
   void reportsInvalidOptionsAndFiles() throws IOException {
     runCheck("--faults=flood").assertError(2, "unknown fault 'flood'");
     runCheck("--nodes=2").assertError(2, "--nodes is 2");
+    runCheck("--upgrade-to=" + directory).assertError(2, "expected the bin/headwater");
     runCheck("--rate=0").assertError(2, "--rate is 0");
     runCheck("--site=site-a").assertError(2, "NAME=HOST:PORT");
     runCheck("--failover").assertError(2, "--failover requires --site");

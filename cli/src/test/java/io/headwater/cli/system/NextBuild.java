@@ -7,8 +7,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import javax.tools.ToolProvider;
 
@@ -22,12 +20,10 @@ final class NextBuild {
   private static final Path SOURCE_DIRECTORY = Path.of("../server/src/main/java/io/headwater");
   private static final String BASE_CLASS_PATH = System.getProperty("java.class.path");
 
-  private final TestDeployment deployment;
   private final Path directory;
 
-  NextBuild(TestDeployment deployment) throws IOException {
-    this.deployment = deployment;
-    directory = Files.createDirectory(deployment.getScratchDirectory().resolve("next-build"));
+  NextBuild(Path scratchDirectory) throws IOException {
+    directory = Files.createDirectory(scratchDirectory.resolve("next-build"));
     compileEditedFile(
         "transport/ClusterVersionRange.java",
         Map.of(", %d);".formatted(CLUSTER_VERSION - 1), ", %d);".formatted(CLUSTER_VERSION)));
@@ -39,23 +35,29 @@ final class NextBuild {
                 .formatted(CLUSTER_VERSION),
             "reader.readFormatVersion(\"metadata entry\", OLDEST_VERSION, FORMAT_VERSION)",
             "Math.min(FORMAT_VERSION, reader.readFormatVersion(\"metadata entry\", OLDEST_VERSION, FORMAT_VERSION + 1))"));
+    Files.writeString(
+        getLauncher(),
+        "#!/bin/sh\nexec '%s' -cp '%s' io.headwater.cli.Main \"$@\"\n"
+            .formatted(
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                directory + File.pathSeparator + BASE_CLASS_PATH));
+    assertThat(getLauncher().toFile().setExecutable(true)).isTrue();
   }
 
-  /** Starts the stopped nodes {@code names} with this build. */
-  void startNodes(List<String> names) throws Exception {
-    var arguments =
-        new ArrayList<>(
-            List.of(
-                "-cp",
-                directory + File.pathSeparator + BASE_CLASS_PATH,
-                "io.headwater.cli.Main",
-                "local",
-                "node",
-                "start",
-                "--dir=" + deployment.getLocalDeployment().getDirectory()));
-    arguments.addAll(names);
-    new ExternalProgram(Path.of(System.getProperty("java.home"), "bin", "java"), directory)
-        .runProgram(arguments.toArray(String[]::new));
+  /** Returns the counterpart of {@code bin/headwater} for this build. */
+  Path getLauncher() {
+    return directory.resolve("headwater");
+  }
+
+  /** Starts the stopped node {@code name} with this build. */
+  void startNode(TestDeployment deployment, String name) throws Exception {
+    new ExternalProgram(getLauncher(), directory)
+        .runProgram(
+            "local",
+            "node",
+            "start",
+            "--dir=" + deployment.getLocalDeployment().getDirectory(),
+            name);
   }
 
   private void compileEditedFile(String name, Map<String, String> replacements) throws IOException {

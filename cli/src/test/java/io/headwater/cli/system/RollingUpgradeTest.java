@@ -24,7 +24,7 @@ class RollingUpgradeTest {
   @Test
   void upgradesNodeByNodeAndGoesBackUntilFinalized() throws Exception {
     deployment.start(2, 3);
-    var nextBuild = new NextBuild(deployment);
+    var nextBuild = new NextBuild(deployment.getScratchDirectory());
     var data = new ExpectedData(deployment.getClient(SOURCE));
     WriteLoad load =
         deployment.registerResource(
@@ -33,7 +33,7 @@ class RollingUpgradeTest {
     for (String site : SITES) {
       for (LocalNode node : deployment.getLocalDeployment().getNodes(site)) {
         deployment.runLocal("node", "kill", node.name());
-        nextBuild.startNodes(List.of(node.name()));
+        nextBuild.startNode(deployment, node.name());
         load.awaitWrites(200);
       }
     }
@@ -48,7 +48,7 @@ class RollingUpgradeTest {
     deployment.assertNodesRunning();
 
     deployment.runLocal("node", "kill", revertedNode.name());
-    nextBuild.startNodes(List.of(revertedNode.name()));
+    nextBuild.startNode(deployment, revertedNode.name());
     assertThat(deployment.runAdmin(SOURCE, "upgrade", "finalize").errors()).contains("--yes");
     deployment.runAdmin(SOURCE, "upgrade", "finalize", "--yes").assertSuccess();
     for (String site : SITES) {
@@ -64,7 +64,7 @@ class RollingUpgradeTest {
     assertThat(deployment.tryLocal("node", "start", revertedNode.name()).exitCode()).isNotZero();
     assertThat(Files.readString(revertedNode.getLogFile()))
         .contains("the site has cluster_version=" + NextBuild.CLUSTER_VERSION);
-    nextBuild.startNodes(List.of(revertedNode.name()));
+    nextBuild.startNode(deployment, revertedNode.name());
     load.awaitWrites(200);
     load.stop();
     deployment.assertConvergence(data);
