@@ -55,3 +55,19 @@ too few files to compact. A fix needs both of these:
 1. Values in pieces, or in blob files. Blob files are fewer lines in the store, but transfers, backups and the choice of compactions then have a second kind of file.
    Pieces can be the [sub-rows](../decisions/store-format-3.md#2-sub-rows-and-range-reads) of paged collections, which need no further format.
 2. At most nine heap copies at a time, garbage included, for all concurrent writes and peers. One write now allocates that many on one node, so the request, the log entry and the queue row must be in pieces too.
+
+## At release 0.4.0
+
+The bug stays open. Below 463 MiB it is a limit of a store that keeps a value in one row, as shown above. From there to about 1.4 GiB it is not: the copies cause it.
+Single runs with eight writers, 768 MB in all, on a busy host:
+
+| Deployment | `node.memory` | Value | Peak, MiB |
+|---|--:|--:|---|
+| One node | 384 MiB | 16 MB | **992** |
+| One node | 576 MiB | 1 MB | 384 |
+| One node | 768 MiB | 2 MB | 552 |
+| One node | 1,536 MiB | 16 MB | 1,039 |
+| Two sites of three nodes | 1,536 MiB | 16 MB | 1,188 to 1,371 at the source, 801 to 835 at the sink |
+
+So the default of 2 GiB is not affected. Refusing large values at a small node was rejected: a follower or a sink must apply what a larger leader has accepted,
+and programs that write them to the small nodes of `local` would break.
