@@ -243,7 +243,12 @@ final class RecoveryRunbook {
         requireCause(mayLackVoters(), "promote --force", refusal);
         int aboveEpoch = refusal.contains("--above-epoch") ? history.getHighestEpochNumber() : 0;
         String forcedRefusal = findRefusal(operator.forcePromotion(candidate, aboveEpoch));
-        if (forcedRefusal == null || discardIfRequested(candidate, forcedRefusal)) {
+        if (forcedRefusal == null) {
+          return;
+        }
+        if (discardIfRequested(candidate, forcedRefusal)) {
+          // Another round of unforced commands would take 10 s for each refusal.
+          var _ = findRefusal(operator.forcePromotion(candidate, aboveEpoch));
           return;
         }
       }
