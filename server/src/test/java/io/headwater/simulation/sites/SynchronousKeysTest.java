@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.record.LeafRange;
@@ -272,6 +273,36 @@ final class SynchronousKeysTest {
 
     assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
     assertThat(runAtSource(Kind.UPDATE, purchase).failure).isEqualTo(Failure.REPLICAS_CATCHING_UP);
+  }
+
+  @Test
+  void sourceContinuesWithASinkThatWasPromotedAloneAndThenEmptied() {
+    promoteOnlySinkAfterUnconfirmedWrite();
+
+    sites.wipeSite(sites.siteB);
+    deployment.network.healAll();
+
+    sites.writeKey(sites.siteA, purchase);
+  }
+
+  @Test
+  void checkerRejectsAnAcknowledgementBeforeThePromotedSinkIsEmptied() {
+    ClientOperation write = promoteOnlySinkAfterUnconfirmedWrite();
+
+    purchase.writes.getLast().acknowledgedNanos = deployment.simulator.getNanoTime();
+    deployment.history.synchronousWrites.recordResult(write);
+
+    assertThatThrownBy(deployment.log::throwIfViolated)
+        .hasMessageContaining("SynchronousWritesSurvive");
+  }
+
+  private ClientOperation promoteOnlySinkAfterUnconfirmedWrite() {
+    startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(2), 1);
+    deployment.isolateSite(sites.siteA);
+    ClientOperation write = runAtSource(Kind.UPDATE, purchase);
+    assertThat(write.failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+    sites.promoteSite(sites.siteB, 0);
+    return write;
   }
 
   private void startSites(int nodeCount, int sinkCount) {

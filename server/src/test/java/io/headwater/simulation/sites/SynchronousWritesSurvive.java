@@ -106,11 +106,16 @@ final class SynchronousWritesSurvive {
     if (promisedWrites.computeIfAbsent(partition, _ -> new LinkedHashSet<>()).add(write)) {
       history.log.countEvent("synchronous writes");
       if (!history.quorumOverridden) {
-        unforcedEpochs
-            .getOrDefault(partition, List.of())
+        unforcedEpochs.getOrDefault(partition, List.of()).stream()
+            .filter(promoted -> !hasVanished(promoted))
             .forEach(promoted -> checkWrite(write, promoted));
       }
     }
+  }
+
+  /** Only an override or another fork can bring such an epoch back. */
+  private static boolean hasVanished(EpochHistory promoted) {
+    return promoted.sourceDataLost && !Epochs.hasMajorityLevel(promoted.epoch);
   }
 
   private void checkWrite(SourceWrite write, EpochHistory promoted) {
