@@ -168,6 +168,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Valkey and MongoDB beside Headwater](measurements/peers.md)
 - [Independent promise check](measurements/promise-check.md)
 - [Runs before release 0.1.0](measurements/runs-0.1.0.md)
+- [Runs from release 0.2.0 until before 0.4.0](measurements/runs-0.2.0-to-0.4.0.md)
 - [What grows with the node count](measurements/scale.md)
 - [Random seeds on copy-then-fork](measurements/seed-batches.md)
 - [Running the sites on separate machines](measurements/separate-machines.md)

@@ -36,6 +36,6 @@ The slow start costs a few seconds per catch-up, and only while requests are slo
 ## With exact deltas
 
 Charging repairs [a third of their bytes](repair-reads.md) undid the slow start. One run of `cc3fd48e` caught up in 16.2 s, with a read p99
-of 10.2 ms and a write p99 of 54 ms. A fullsync's first 10 s are now charged in full. In [six runs](../../docs/reference/node-performance.md), write p99 was then 15 to 18 ms,
+of 10.2 ms and a write p99 of 54 ms. A fullsync's first 10 s are now charged in full. In [six runs](../measurements/runs-0.2.0-to-0.4.0.md#latency-through-a-cut), write p99 was then 15 to 18 ms,
 and read p99 in that window 8.0 to 10.3 ms: no margin. Release 0.1.0 had 8.8 ms in its one run, with about 40% more CPU time.
 It has thread priorities and does not poll; which of the two matters was not measured.

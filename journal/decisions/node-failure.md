@@ -1,6 +1,6 @@
 # A node that crashes or restarts at peak
 
-Three nodes on 8 pinned cores each take 22,500 writes/s and 112,500 reads/s; [docs/reference/node-performance.md](../../docs/reference/node-performance.md)
+Three nodes on 8 pinned cores each take 22,500 writes/s and 112,500 reads/s; [the record of the runs before 0.1.0](../measurements/node-runs-0.1.0.md)
 has the commands. *Old* is `723a511`, with the server of `0a8641b`, and *new* is `f59369c`. Both used the new generator's retries.
 *Wait* is the seconds that the 32 virtual cores waited for the host.
 

@@ -80,7 +80,7 @@ beside the last two runs.
 
 ## Under load on separate machines
 
-[Node performance](../../docs/reference/node-performance.md#outages-and-replica-transfers) has the setup. Each row is one transfer of 5.4 to 5.6 GB under 37,500 offered writes/s.
+[The record of those runs](../measurements/runs-0.2.0-to-0.4.0.md#outages-and-replica-transfers) has the setup. Each row is one transfer of 5.4 to 5.6 GB under 37,500 offered writes/s.
 
 | Build | Reads/s | Time | Worst write p99 in 10 s, after the installation |
 |---|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Node throughput, and data larger than memory
 
-[docs/reference/node-performance.md](../../docs/reference/node-performance.md) has the commands. *Old* is `723a511`: the server of `0a8641b` with the
+[The record of the runs before 0.1.0](node-runs-0.1.0.md) has the commands. *Old* is `723a511`: the server of `0a8641b` with the
 new benchmark options. *New* is `f59369c`; [node-cpu.md](../decisions/node-cpu.md) has the changes between them. *Wait* is the seconds that
 the 32 virtual cores waited for the host.
 

@@ -224,7 +224,7 @@ write was lost, and no promise was violated.
 Three nodes with 8 cores each and pinned threads serve twice their share of the peak within both latency limits. A durable
 write takes under a quarter of the CPU of Kvrocks or etcd. After a SIGKILL at peak, writes resume well within 2 s, and the node
 is ready again after 7 s, or up to 13 s on a busy host.
-[Node performance](../../docs/reference/node-performance.md) has these runs, and those with five replicas, a rolling restart,
+[Another entry](node-runs-0.1.0.md) has these runs, and those with five replicas, a rolling restart,
 data ten times the memory, a hot key and overload.
 
 ## Beside Valkey and MongoDB

@@ -1,13 +1,60 @@
-# Node performance
+# Runs from release 0.2.0 until before 0.4.0
 
-This page has the CPU time and latency of requests, and a node's behavior in outages and overload.
-[Performance](performance.md) covers the link and the catch-up.
+The manual's performance pages held these figures and methods before release 0.4.0. Their targets are those of their time.
+[Performance](../../docs/reference/performance.md) has the current ones.
+
+## Link and catch-up
+
+The target is 300,000 writes/s, 1.5 million reads/s, 2 billion keys and 6 TB in sites of 40 nodes, with two sinks on one
+1 Gbit/s link. No run has that size. [`full`](../../docs/internals/benchmark.md#a-run) has 1/20 of the load on 3 × 3 nodes, with 2 million keys in memory.
+`slice` has one node of 40 at each site: 50 million keys, and a fifth of their size as memory.
+
+Unless a note says otherwise, runs use one virtual machine with 32 AMD EPYC cores on a shared host. They are single runs unless a row gives a range.
+The column *0.2.0* is from release 0.2.0, before the [cost of later fixes](cost-of-fixes.md).
+
+Link bytes are per sink. At 196 bytes per write, the target's load fills its link.
+
+| Figure | `bin/headwater bench` options | Required; goal | 0.1.0 | 0.2.0 |
+|---|---|---|---|---|
+| Catch-up after a 20-minute cut, `full` ¹ | `--profile full` | 240; 150 s | 261 to 294 s, pinned | 140 s |
+| The same after an overflow and restarts ¹ | add `--recovery overflow` | 240; 150 s | 281 s, pinned | 139 s |
+| The same without an overflow, with a source node and a sink node down ¹ ⁴ | | 1.2 times as long | Not measured | **235 s: 1.7 times** |
+| Catch-up after a 20-minute cut, `slice` ¹ ⁴ | `--profile slice` | 240; 150 s | Not measured | **239 s** |
+| The same after an overflow and a restart ¹ ⁴ | add `--recovery overflow` | 240; 150 s | 252 s | **Over 330 s** |
+| The same during a `tree rebuild`, on less busy hosts ¹ ⁴ | also add `--rebuild` | | Not measured | 182 s |
+| Catch-up ÷ cut, Zipf writes, 120 s cut ¹ | `--workload zipf` | 0.25; 0.15 | 0.41 | 0.146 |
+| The same, uniform writes, 30 s cut ¹ ⁴ | `--workload uniform --keys 2000000 --cut 30s` | 0.4; 0.25 | 0.62 | **1.8** |
+| Catch-up time; source CPU with 125 times the keys | `key-count` | 1.5 and 2.5 times | 11.1; 12.2 | 1.26; 1.15 |
+| CPU per write, nine nodes ³ | `--mode cpu` | 0.65; 0.45 of 0.1.0 | 624 to 703 µs | 365 to 423 µs: 0.57 |
+| CPU per unpipelined read at a sink ³ | the same | 0.6; 0.35 of 0.1.0 | 66 to 78 µs | 36 to 42 µs: 0.50 |
+| Read p99 of the worst window; write p99, steady ³ | the same | 10; 25 ms | 4.1 to 22; 8.4 to 37 ms | 5.7 to 6.6; 10 to 12 ms |
+| Read p99 at the source, shared connections | `--shared-connections` | 25; 10 ms | 25 ms | 10.3 ms, in one steady run |
+| Steady lag p99 ¹ | `--profile full` | 2 s; 300 ms | 180 to 310 ms | 290 and 390 ms; **up to 16 s** in other runs |
+| Link bytes per write ¹ | `--profile full` | 27 | 27 | **27.5** |
+| The same, maps in a new order ¹ ² | `--value-format unordered` | 65; 48 | 91 | 31 |
+| The same with a UUID, three doubles and an HMAC ¹ ² | `--value-format noisy` | 125; 95 | 160 | 76 |
+| The same, compressed by the client ¹ | `--value-format deflated` | none; 100 | Not measured | 26 |
+| Link bytes per missed write, new writes included; after an overflow ¹ | `--profile full` | | 23 to 28; 31 to 32 | 22; 22 |
+
+¹ For 0.2.0, each node had its own virtual machine with 6 or 8 cores, on shared hosts. The two `full` runs used 97% of the link; in their worst windows,
+read p99 was 465 and 369 ms, and the echo probe's 38 and 3.7 ms. [Two small changes](catch-up-runs.md#not-covered) to the catch-up are newer than these runs.
+² The figure for 0.1.0 is from the codec alone.
+³ Three alternating runs each at the `full` load, with `--keys 120000 --warm-up 40s --steady 20s`, all in memory. Ratios are of medians. The host
+was busy during 0.1.0's worst run.
+⁴ Limited by CPU time, not by the link. A `slice` source uses 5.6 of its 8 cores in a catch-up. The hypervisor withheld 0.7 cores from the worst machine in the run of 182 s,
+1.6 in that of 239 s, and 2 to 4 in the others. On one machine with 32 cores, an earlier build took 167 s for `slice` after an overflow.
+
+No answer was wrong in any run that reached its report, but **no 20-minute run is [valid](../../docs/internals/benchmark.md#validity)**: each missed a latency limit.
+The journal has [every run on separate machines](catch-up-runs.md), and the runs of 0.1.0 [at the target's key count](../decisions/benchmark-slice.md), and
+[before its release](runs-0.1.0.md), which include three sites of 40 machines.
+
+## Requests and nodes
 
 | Figure | Required; goal | Measured | Verdict |
 |---|---|---|---|
 | CPU per write with five replicas, relative to release 0.3.0: cached; evicted | 0.6; 0.4 | 0.64; 0.62 | **Missed** |
 | CPU per unpipelined read at a sink, relative to release 0.1.0 | 0.6; 0.35 | 0.50 | Met; the goal is missed |
-| [Valid](../internals/benchmark.md#validity) quick runs in each recovery mode | 3 of 3 | 2 of 3 | **Missed**, by 0.1 and 0.3 ms in one window each |
+| [Valid](../../docs/internals/benchmark.md#validity) quick runs in each recovery mode | 3 of 3 | 2 of 3 | **Missed**, by 0.1 and 0.3 ms in one window each |
 | Highest load with a valid quick run | 2; 3 times `full` | 1 | **Missed**, in the catch-up |
 | Read p99 with `--shared-connections`, one site | 25; 10 ms | 7.2 to 8.6 ms | Met in steady load |
 | Write p50 with spare CPUs, one run each | 3; 2 ms | 2.8 ms without reads; 3.3 ms with reads, sinks and a cut | Met only without reads |
@@ -15,7 +62,7 @@ This page has the CPU time and latency of requests, and a node's behavior in out
 These runs had nine nodes, or the three of one site, with default settings on one idle virtual machine with 32 AMD EPYC cores, on a shared host.
 The load is that of `full`: 15,000 writes/s and 75,000 reads/s. The data fitted in memory, and no answer was wrong.
 56 GiB of the machine's memory were written once beforehand. On a new virtual machine, the first access to each page otherwise
-[stalls all processes](../../journal/decisions/catch-up-latency.md).
+[stalls all processes](../decisions/catch-up-latency.md).
 
 ## CPU per write
 
@@ -26,14 +73,14 @@ taskset -c 0-11 bin/headwater bench --mode steady --sites 1 --nodes 5 --set clus
 
 | µs per write, three alternating runs | Release 0.3.0 | `17ced8e7` |
 |---|---|---|
-| Cached, as above; the [floor](../../journal/decisions/one-worker.md) is 59 | 242, 220, 216 | 156, 138, 140 |
+| Cached, as above; the [floor](../decisions/one-worker.md) is 59 | 242, 220, 216 | 156, 138, 140 |
 | Evicted: 5,000 uniform writes/s on 300,000 keys, three cores, `768MiB` and `--limit-page-cache` | 1,723, 1,505, 1,617 | 995, 1,001, 935 |
 
 The host was busy during the first pair. Three nodes with 256 partitions take 1.3 times the CPU time of 24.
 
 ## Data beyond memory
 
-Nodes had 768 MiB, the page cache included. The [journal](../../journal/decisions/store-cost.md) has the methods.
+Nodes had 768 MiB, the page cache included. The [journal](../decisions/store-cost.md) has the methods.
 
 | Figure | Measured |
 |---|---|
@@ -60,7 +107,7 @@ Nodes had 768 MiB, the page cache included. The [journal](../../journal/decision
 - **Twice the load** (`--write-rate 30000`, one run of `17ced8e7`) is within the limits during the cut: reads 6 ms, writes 11 ms.
   The catch-up has 56 and 85 ms. No load in between was measured.
 
-Pinned threads, rolling restarts, a hot key and overload were last measured [before release 0.1.0](../../journal/measurements/node-runs-0.1.0.md).
+Pinned threads, rolling restarts, a hot key and overload were last measured [before release 0.1.0](node-runs-0.1.0.md).
 
 ## Cold start
 
@@ -121,21 +168,21 @@ The disks write 1.6 to 3.0 GB/s, and one TCP stream between idle machines carrie
 - In the two minutes after the 10-minute outage ended, writes took up to 9 s and some requests failed. The host was busiest then;
   the cause was not isolated.
 - **Replacing a node of 750 GB** copies about 280 GB of files. Extrapolated, that takes 48 minutes at the 97 MB/s above, and 9 minutes at
-  500 MB/s, the rate of [one disk without a network](../../journal/decisions/replica-transfer.md#results).
+  500 MB/s, the rate of [one disk without a network](../decisions/replica-transfer.md#results).
 - Transfers have since become faster. On one machine with 4,000 writes/s and 20,000 reads/s, `scripts/measure-replacement DIR 4.5` refills 3 GB in 11 to 13 s, the node's start included,
   at over 300 MB/s after the first 5 s. Read p99 was at most 18 ms, and write p99 68 ms.
 - In the simulation, a transfer of 900 s at the target's write rate is installed once (`LogRetentionTest`).
 
 ### Power loss
 
-At `4bd8aed`, [`check --rate 4000 --duration 420s`](../internals/testing.md#against-running-sites) ran against five source and three sink nodes on separate virtual machines.
+At `4bd8aed`, [`check --rate 4000 --duration 420s`](../../docs/internals/testing.md#against-running-sites) ran against five source and three sink nodes on separate virtual machines.
 Power losses discarded their unsynced writes: four of the whole source, two of the whole sink, and four of single nodes. It found no lost write and no other
 violation in 2.7 million successful operations.
 
 ### A killed or hung node
 
 `scripts/measure-node-failure DIR` loads three nodes with 256 partitions. In three runs, the longest stall was 0.18 to 0.22 s after a kill and 0.57 to 0.62 s after a pause. In a later one, it was at most 0.34 s when the node returned.
-With a [slow node](../operating/nodes.md#slow-node), `scripts/measure-slow-node` shows the site's p99 back at its former level within 10 to 20 s, on cached data.
+With a [slow node](../../docs/operating/nodes.md#slow-node), `scripts/measure-slow-node` shows the site's p99 back at its former level within 10 to 20 s, on cached data.
 With a hung sink node and a round trip of 150 ms, lag peaks at 1.2 to 1.6 s in 60 simulated seeds; `scripts/measure-hung-node DIR 2000` measures it with processes.
 
 ## Overload
@@ -152,4 +199,4 @@ With a hung sink node and a round trip of 150 ms, lag peaks at 1.2 to 1.6 s in 6
   That includes a blocking pop or a scan whose partition is stalled, and a script without keys that has not started.
   `PUBLISH` and `FLUSHALL` wait for their connection's timed-out commands, and get `ERR timeout` if those do not end.
 
-The [journal](../../journal/decisions/client-overload.md) shows where the memory goes.
+The [journal](../decisions/client-overload.md) shows where the memory goes.
