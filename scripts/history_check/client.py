@@ -7,7 +7,11 @@ import http.client
 import json
 import ssl
 import tomllib
+from collections import deque
 from pathlib import Path
+
+# For each node. Without a bound, the handshakes after a stall exceed their own timeout and never end.
+MAX_HANDSHAKE_COUNT = 2
 
 
 class ErrorReply(str):
@@ -101,16 +105,47 @@ class Node:
         self.name = description["name"]
         self.host, self.port, self.zone = (description["host"][field] for field in ("name", "base_port", "zone"))
         self.idle_connections: list[Connection] = []
+        self.waiters: deque[asyncio.Future] = deque()
+        self.connect_tasks: set[asyncio.Task] = set()
 
     async def send_commands(self, commands: list[tuple], timeout_seconds: float) -> list:
         """Raises ConnectError if nothing was sent, and another OSError if the outcome is unknown."""
-        while self.idle_connections and not self.idle_connections[-1].is_open:
-            self.idle_connections.pop()
-        connection = self.idle_connections.pop() if self.idle_connections else await self.connect(timeout_seconds)
+        connection = await self.acquire_connection(timeout_seconds)
         async with asyncio.timeout(timeout_seconds):
             replies = await connection.send_commands(commands)
-        self.idle_connections.append(connection)
+        self.release_connection(connection)
         return replies
+
+    async def acquire_connection(self, timeout_seconds: float) -> Connection:
+        """Returns the first connection that is free, whether a request or a handshake has ended."""
+        while self.idle_connections:
+            if (connection := self.idle_connections.pop()).is_open:
+                return connection
+        waiter = asyncio.get_running_loop().create_future()
+        self.waiters.append(waiter)
+        if len(self.connect_tasks) < MAX_HANDSHAKE_COUNT:
+            self.connect_tasks.add(asyncio.create_task(self.connect_for_waiters(timeout_seconds)))
+        await asyncio.wait([waiter], timeout=timeout_seconds)
+        if not waiter.done():
+            self.waiters.remove(waiter)
+            raise ConnectError("no free connection")
+        return waiter.result()
+
+    def release_connection(self, connection: Connection) -> None:
+        if self.waiters:
+            self.waiters.popleft().set_result(connection)
+        else:
+            self.idle_connections.append(connection)
+
+    async def connect_for_waiters(self, timeout_seconds: float) -> None:
+        try:
+            while self.waiters:
+                self.release_connection(await self.connect(timeout_seconds))
+        except ConnectError as error:
+            while self.waiters:
+                self.waiters.popleft().set_exception(ConnectError(*error.args))
+        finally:
+            self.connect_tasks.remove(asyncio.current_task())
 
     async def connect(self, timeout_seconds: float) -> Connection:
         try:
@@ -128,7 +163,7 @@ class Node:
     async def open_connections(self, count: int, timeout_seconds: float) -> None:
         with contextlib.suppress(ConnectError):
             for _ in range(count):
-                self.idle_connections.append(await self.connect(timeout_seconds))
+                self.release_connection(await self.connect(timeout_seconds))
 
     def fetch_status(self, timeout_seconds: float) -> dict:
         """Blocks. Raises OSError if the node returns no status."""

@@ -133,7 +133,7 @@ class LoadProcess:
         failure_count = 0
         while True:
             start = time.monotonic()
-            if len(route.pending_nodes) < MAX_PENDING_COUNT:
+            if len(route.pending_nodes) < (MAX_PENDING_COUNT if route.group.is_hot else 1):
                 request = self.tasks.create_task(send_request())
                 await asyncio.wait([request], timeout=HEDGE_SECONDS)
                 failure_count = 0 if request.done() and request.result() is not None else failure_count + 1

@@ -8,10 +8,12 @@ import tempfile
 import unittest
 from datetime import datetime, timezone
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[4] / "scripts"))
 
-from history_check.client import ConnectError, ErrorReply, parse_reply
+from history_check.client import MAX_HANDSHAKE_COUNT, ConnectError, ErrorReply, Node, parse_reply
 from history_check.load import send_transaction
 from history_check.record_file import (BLOCK_HEADER, FINAL_READ, FIRST_SOURCE_WRITE, PROMOTED_SOURCE_WRITE, READ,
                                        REFUSED, SUCCEEDED, UNKNOWN, Operation, Record, decode_block, encode_block)
@@ -269,6 +271,39 @@ class WorkloadTest(unittest.TestCase):
                         [fields, group.create_strings(4)], [fields, [None, value[1:]]], [[None] * 3, [None, value]],
                         [[b"x", None, b"3"], [None, value]], []):
             self.assertIsNone(group.decode_state(replies), replies)
+
+
+class ConnectionPoolTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self) -> None:
+        description = {"name": "a-1", "host": {"name": "unused", "base_port": 0, "zone": ""}}
+        self.node = Node(SimpleNamespace(nodes=[]), 0, description)
+        self.handshakes: asyncio.Queue[asyncio.Future] = asyncio.Queue()
+        self.node.connect = self.start_handshake
+
+    def start_handshake(self, _: float) -> asyncio.Future:
+        handshake = asyncio.get_running_loop().create_future()
+        self.handshakes.put_nowait(handshake)
+        return handshake
+
+    def send_requests(self, timeout_seconds: float) -> asyncio.Future:
+        return asyncio.gather(*(self.node.send_commands([], timeout_seconds) for _ in range(100)),
+                              return_exceptions=True)
+
+    async def test_serves_all_waiting_requests_after_one_of_few_handshakes(self) -> None:
+        requests = self.send_requests(60)
+        handshake = await self.handshakes.get()
+        self.assertEqual(1 + self.handshakes.qsize(), MAX_HANDSHAKE_COUNT)
+        handshake.set_result(SimpleNamespace(is_open=True, send_commands=AsyncMock(return_value=[1])))
+        self.assertEqual(await requests, [[1]] * 100)
+
+    async def test_refuses_waiting_requests_after_a_failed_handshake(self) -> None:
+        requests = self.send_requests(60)
+        (await self.handshakes.get()).set_exception(ConnectError("refused"))
+        self.assertEqual({repr(error) for error in await requests}, {"ConnectError('refused')"})
+
+    async def test_refuses_waiting_requests_after_their_timeout(self) -> None:
+        self.assertEqual({repr(error) for error in await self.send_requests(0)}, {"ConnectError('no free connection')"})
+        self.assertFalse(self.node.waiters)
 
 
 class EncodingTest(unittest.TestCase):
