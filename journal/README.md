@@ -144,6 +144,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Extending the simulation](decisions/extended-simulation.md)
 - [Faults that the checkers missed](decisions/missed-faults.md)
 - [What the checkers exempt, and why](decisions/checker-exemptions.md)
+- [A history check beside a foreign load](decisions/history-check.md)
 - [The link emulator](decisions/link-emulator.md)
 - [Benchmark method](decisions/benchmark-method.md)
 - [A benchmark at the target's key count](decisions/benchmark-slice.md)
