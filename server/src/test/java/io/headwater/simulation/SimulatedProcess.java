@@ -88,10 +88,6 @@ public final class SimulatedProcess {
     return hostName;
   }
 
-  public Simulator getSimulator() {
-    return simulator;
-  }
-
   /** Returns this process's clock. Its nanosecond origin is random and may be negative. */
   public Clock getClock() {
     return clock;

@@ -13,7 +13,7 @@ import org.HdrHistogram.SingleWriterRecorder;
 
 /** Counters and latencies of the client port. Thread-safe. */
 public final class ClientMetrics {
-  /** The interval of {@link Latencies#getRecentHistogram}. */
+  /** The interval of {@link Latencies#getRecentP99Micros}. */
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
   private static final int SIGNIFICANT_DIGITS = 2;
@@ -68,11 +68,6 @@ public final class ClientMetrics {
     /** Returns a copy of the histogram from the server's start to the last sample. */
     public synchronized Histogram getTotalHistogram() {
       return total.copy();
-    }
-
-    /** Returns a copy of the histogram of the last complete interval. */
-    public synchronized Histogram getRecentHistogram() {
-      return recent.copy();
     }
 
     /** Returns the 99th percentile of the last complete interval, or 0 if it had no command. */

@@ -7,13 +7,11 @@ import io.headwater.replication.protocol.SessionChannel;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SessionBudgets;
-import io.headwater.replication.state.Watermark;
 import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of a source's session. It bounds what the sink must hold in memory, and does
@@ -47,14 +45,6 @@ public final class SendWindow {
   private long maxRepairBytes = MIN_REPAIR_BYTES;
   private long unconfirmedBytes;
   private long lastSendNanos;
-
-  /**
-   * One packet at a time is timed: the first that was sent after the last timed one's confirmation.
-   */
-  private long timedOffset = -1;
-
-  private @Nullable Watermark timedSendTime;
-  private @Nullable Watermark confirmedSendTime;
 
   public SendWindow(LeaderContext context, SessionChannel channel, String sink) {
     this.context = context;
@@ -136,26 +126,10 @@ public final class SendWindow {
   private Packet transmitPacket(
       SourceMessage message, List<Statement> statements, SiteLink.Traffic traffic) {
     lastSendNanos = context.getNanoTime();
-    Packet packet = channel.sendPacket(message, statements, traffic);
-    if (timedOffset < 0) {
-      timedOffset = packet.offset();
-      timedSendTime = Watermark.readClock(context.getClock());
-    }
-    return packet;
-  }
-
-  /** Returns when a recently confirmed packet was sent, or 0 before the first confirmation. */
-  public long getConfirmedSendMillis() {
-    return confirmedSendTime == null
-        ? 0
-        : confirmedSendTime.getEarliestWallMillis(context.getClock());
+    return channel.sendPacket(message, statements, traffic);
   }
 
   public void confirmPackets(long endOffset) {
-    if (timedOffset >= 0 && timedOffset < endOffset) {
-      timedOffset = -1;
-      confirmedSendTime = timedSendTime;
-    }
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
       SentPacket confirmed = unconfirmedPackets.remove();
       unconfirmedBytes -= confirmed.byteCount;

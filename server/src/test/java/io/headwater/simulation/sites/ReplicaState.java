@@ -112,11 +112,6 @@ final class ReplicaState {
     return getReplicationState().epoch;
   }
 
-  /** Returns the source or candidate of {@link #getPromise}. */
-  String getSourceSite() {
-    return getReplicationState().sourceSite;
-  }
-
   boolean isLearner() {
     return getReplicationState().learner;
   }
