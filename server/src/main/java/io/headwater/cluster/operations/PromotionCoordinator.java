@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +64,8 @@ final class PromotionCoordinator {
   }
 
   CompletableFuture<PromotionReport> promoteSite() {
-    return pollDocument(
+    return context
+        .pollDocument(
             document -> options.dryRun() || !isCandidate(document) || needsOperator(document),
             HANDOVER_TIMEOUT)
         .thenCompose(
@@ -272,7 +272,8 @@ final class PromotionCoordinator {
   }
 
   private CompletableFuture<PromotionReport> awaitHandover() {
-    return pollDocument(document -> !awaitsHandover(document), HANDOVER_TIMEOUT)
+    return context
+        .pollDocument(document -> !awaitsHandover(document), HANDOVER_TIMEOUT)
         .thenCompose(
             document -> {
               if (!awaitsHandover(document)) {
@@ -286,7 +287,8 @@ final class PromotionCoordinator {
 
   private CompletableFuture<PromotionReport> awaitCandidacy() {
     restartQuorumTimeout();
-    return pollDocument(
+    return context
+        .pollDocument(
             document -> {
               if (!needsOperator(document)) {
                 restartQuorumTimeout();
@@ -380,16 +382,6 @@ final class PromotionCoordinator {
               }
             });
     return promotions;
-  }
-
-  private CompletableFuture<SiteMetadata> pollDocument(
-      Predicate<SiteMetadata> condition, Duration timeout) {
-    return context
-        .control()
-        .pollUntil(
-            context.metadata()::readDocument,
-            condition,
-            context.control().computeDeadline(timeout));
   }
 
   private void rememberState(SiteMetadata document) {

@@ -248,7 +248,8 @@ public final class SinkMembership {
   private CompletableFuture<SiteMetadata> pollDocument(Predicate<SiteMetadata> condition) {
     Predicate<SiteMetadata> isReady =
         document -> !isFinishingPromotion(document) && condition.test(document);
-    return pollDocument(isReady, MAJORITY_TIMEOUT)
+    return context
+        .pollDocument(isReady, MAJORITY_TIMEOUT)
         .thenCompose(
             document ->
                 isReady.test(document)
@@ -256,21 +257,11 @@ public final class SinkMembership {
                     : isMajorityConnected(document)
                         .thenCompose(
                             connected ->
-                                pollDocument(
+                                context.pollDocument(
                                     isReady,
                                     connected
                                         ? ControlContext.TRANSIENT_STATE_TIMEOUT
                                         : Duration.ZERO)));
-  }
-
-  private CompletableFuture<SiteMetadata> pollDocument(
-      Predicate<SiteMetadata> condition, Duration timeout) {
-    return context
-        .control()
-        .pollUntil(
-            context.metadata()::readDocument,
-            condition,
-            context.control().computeDeadline(timeout));
   }
 
   private CompletableFuture<Boolean> isMajorityConnected(SiteMetadata document) {

@@ -8,7 +8,10 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.RemoteCalls;
 import io.headwater.cluster.status.StatusCollector;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** What the classes of this package share. */
 public record SiteContext(
@@ -30,6 +33,15 @@ public record SiteContext(
   /** Returns the newest document that this node knows, which may be stale. */
   public SiteMetadata getDocument() {
     return group.getDocument();
+  }
+
+  /**
+   * Returns the first document that satisfies {@code condition}, or the last one at {@code
+   * timeout}.
+   */
+  public CompletableFuture<SiteMetadata> pollDocument(
+      Predicate<SiteMetadata> condition, Duration timeout) {
+    return control.pollUntil(metadata::readDocument, condition, control.computeDeadline(timeout));
   }
 
   public List<Integer> getPartitions() {
