@@ -53,11 +53,11 @@ Entries with one of these marks concern a design that has been deleted:
 - [Replacing a failed leader sooner](decisions/failure-detection.md)
 - [A node that crashes or restarts at peak](decisions/node-failure.md)
 - [A slow node gives up its leaders](decisions/slow-nodes.md)
-- [Leader placement that cannot overload a node](decisions/leader-placement.md)
 - [Balance by load and bytes, and hot keys](decisions/load-balance.md)
 - [Lost zones and returning nodes](decisions/zones.md)
 - [Membership changes](decisions/membership.md)
 - [The control plane](decisions/control-plane.md)
+- [Leader placement that cannot overload a node](decisions/leader-placement.md)
 
 ### CPU and latency
 
@@ -144,11 +144,11 @@ Entries with one of these marks concern a design that has been deleted:
 - [Extending the simulation](decisions/extended-simulation.md)
 - [Faults that the checkers missed](decisions/missed-faults.md)
 - [What the checkers exempt, and why](decisions/checker-exemptions.md)
-- [A history check beside a foreign load](decisions/history-check.md)
 - [The link emulator](decisions/link-emulator.md)
 - [Benchmark method](decisions/benchmark-method.md)
 - [A benchmark at the target's key count](decisions/benchmark-slice.md)
 - [Failures known from other systems](decisions/known-failure-scenarios.md)
+- [A history check beside a foreign load](decisions/history-check.md)
 
 ## Measurements
 
@@ -446,16 +446,16 @@ Entries with one of these marks concern a design that has been deleted:
 - [432: an adopted delete had a lower origin than a sink had shown](bugs/432-adopted-delete-lowers-origin.md) *(adoption)*
 - [433: an adopted lost expiry deleted a renewed key](bugs/433-lost-expiry-deletes-renewed-key.md) *(adoption)*
 - [434: an adopted lost write survived a flush, and a lost flush was adopted in part](bugs/434-lost-write-and-flush.md) *(adoption)*
-- [440: a cancelled `lost-writes apply --overwrite` replaces a later write (open)](bugs/440-cancelled-overwrite.md)
+- [440: a cancelled `lost-writes apply --overwrite` replaces a later write (a stated limit)](bugs/440-cancelled-overwrite.md)
 - [441: a write without a leader was held for 32 s](bugs/441-leaderless-write-held.md)
 - [442: reports listed a fenced, removed site as unfenced](bugs/442-fenced-site-reported-as-unfenced.md)
 - [443: `switchover` omitted the window of a removed site](bugs/443-switchover-omits-removed-site.md)
 - [450: a sink that a promoted site had paused left two sources](bugs/450-paused-sink-leaves-two-sources.md)
-- [451: a sink that is cut during its offer delays writes beyond 7 s (open)](bugs/451-cut-during-offer-delays-writes.md) *(adoption)*
+- [451: a sink that is cut during its offer delays writes beyond 7 s](bugs/451-cut-during-offer-delays-writes.md) *(adoption)*
 - [452: a clock step during an epoch change hid lag](bugs/452-clock-step-during-epoch-change.md)
-- [453: a later source's `EXPIRE` replaces the value of a removed site (open)](bugs/453-expiry-replaces-removed-site-value.md) *(adoption)*
+- [453: a later source's `EXPIRE` replaces the value of a removed site](bugs/453-expiry-replaces-removed-site-value.md) *(adoption)*
 - [454: an incomplete offer split another sink's transaction](bugs/454-incomplete-offer-splits-transaction.md) *(adoption)*
-- [455: a row that is ahead of its record loses an expiry time (open)](bugs/455-row-ahead-of-record-loses-expiry.md) *(adoption)*
+- [455: a row that is ahead of its record loses an expiry time](bugs/455-row-ahead-of-record-loses-expiry.md) *(adoption)*
 - [470: a source refused writes while it waited for its sinks](bugs/470-resumed-source-refuses-writes.md)
 - [471: an invalid blocking pop waited at a sink](bugs/471-invalid-pop-waits.md)
 - [472: pops of several keys bypassed the limit of 32 MiB](bugs/472-pops-of-several-keys.md)
@@ -466,8 +466,8 @@ Entries with one of these marks concern a design that has been deleted:
 - [483: queued calls retained evicted scripts](bugs/483-queued-calls-retain-scripts.md)
 - [484: a read of very many expired keys delayed its partition](bugs/484-read-of-expired-keys.md)
 - [485: a `WATCH` of more than 20,000 keys aborted needlessly](bugs/485-watch-of-many-expired-keys.md)
-- [486: `sink add` of a promoted site demotes the source (open)](bugs/486-added-site-demotes-source.md)
-- [487: bug 254 remains for lost writes that 0.1.0 saved (open)](bugs/487-purged-delete-of-first-release.md)
+- [486: `sink add` of a promoted site demotes the source](bugs/486-added-site-demotes-source.md)
+- [487: bug 254 remains for lost writes that 0.1.0 saved (a stated limit)](bugs/487-purged-delete-of-first-release.md)
 - [490: the manual could not create a site again after `node replace`](bugs/490-site-with-removed-node.md)
 - [491: a runbook left a site without replicas and without a reported cause](bugs/491-emptied-survivor.md)
 - [492: a backup failed with the node of `--admin`](bugs/492-backup-admin-node.md)

@@ -3,7 +3,7 @@
 - **Found by** reasoning in [scripts.md](../decisions/scripts.md). No failure was ever observed.
 - **Method.** Each Lua fix of Valkey, and of Redis before the fork, was compared with the `script` package and `sandbox.lua`.
   The sources were release notes and pull requests up to Valkey 9.1.1, and Valkey's `deps/README.md`. Rows marked * rest on
-  the reviewer's recollection of the patch, because no source that was consulted describes it in full.
+  the reviewing model's recollection of the patch, because no source that was consulted describes it in full.
 - **Result.** No script reaches any of these faults, so no code changed. Guards without a test got one; those tests passed at once.
 
 Tests are in `ScriptTest`, except "compared", which is `ScriptDifferentialTest`.

@@ -7,8 +7,10 @@
 - **Test.** `RestoreBesideGapTest.refusesNoSiteIfTheSinkHasPurgedTombstonesInItsGap`, seen failing.
 - **Cost.** Those changes appear in two lists.
 
-## Bug 424: the sink is refused beside a former source without lost writes (open)
+## Bug 424: the sink is refused beside a former source without lost writes
 
 The same model showed this older case. Such a site offers like an ordinary sink, and its records are adopted first. The sink in the fullsync lacks them below its horizon, and is refused while the restore waits.
 No site can tell whether that sink has never received a key, or has received and purged its delete. Keeping the record would turn the refusal into an unlisted revival, as in bug 350.
 The expected failure is `refusesNoSinkWithAGapBesideALosslessFormerSource`.
+
+Fixed in 0.4.0, where [a restore is a promotion](../decisions/restore-as-promotion.md). The test is now `RestoreBesideGapTest.combinesAFormerSourceWithASinkThatHasPurgedTombstonesInItsGap`.

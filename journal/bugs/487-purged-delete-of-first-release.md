@@ -1,4 +1,4 @@
-# Bug 487: bug 254 remains for lost writes that 0.1.0 saved (open)
+# Bug 487: bug 254 remains for lost writes that 0.1.0 saved (a stated limit)
 
 - **Found by** an independent model that tested upgrades.
 - **Symptom.** A cut-off source of 0.1.0 deleted pairs of keys beyond the tombstone bound, and created one key of each again. After its rejoin and the upgrade, `apply` left 600 of 600 pairs in a state that no site had shown.

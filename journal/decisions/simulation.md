@@ -94,7 +94,7 @@ waste in the product was 3% in fullsync's search for the next leaf with a gap, n
 
 ## Review of the relaxed window end
 
-Someone who wrote neither the checker nor the change reviewed the relaxation for seed 79178. It applies
+A model that wrote neither the checker nor the change reviewed the relaxation for seed 79178. It applies
 only to the window's end, only to a write whose site had a fault between submission and reply, and it
 still requires the commit to precede that end. A paused process can send a reply at any later time, so
 no protocol can meet the stricter form. Accepted.

@@ -1,6 +1,6 @@
 # Independent test of copy-then-fork
 
-A tester who wrote none of the code spent 54 minutes on real processes, from d93f3241 to 50be054d. Each find repeated with its trigger and passed without it.
+A model that wrote none of the code spent 54 minutes on real processes, from d93f3241 to 50be054d. Each find repeated with its trigger and passed without it.
 None came from random faults; all came from scenarios aimed at a promise.
 
 | Find | State |

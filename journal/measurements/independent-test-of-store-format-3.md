@@ -1,6 +1,6 @@
 # Independent test of store format 3
 
-A tester who wrote none of the code spent 48 minutes on real processes, from 7abcb670 to df6e8320, on an overloaded host. No acknowledged write was lost
+A model that wrote none of the code spent 48 minutes on real processes, from 7abcb670 to df6e8320, on an overloaded host. No acknowledged write was lost
 inside a site, and no read of this release was wrong. Each find failed in one run, passed without its trigger, and passed after its fix. None came from random faults.
 
 | Find | State |

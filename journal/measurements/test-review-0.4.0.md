@@ -1,6 +1,6 @@
 # Review of the tests that 0.4.0 changed or deleted
 
-An engineer who wrote none of the changes compared the tests and checkers with those of 0.3.0. The question was whether each promise is checked as strictly as before.
+A model that wrote none of the changes compared the tests and checkers with those of 0.3.0. The question was whether each promise is checked as strictly as before.
 The method was a list of all removed test methods, and the diffs of the checkers and of the takeover, restore and lost-write tests. For the client port, link, storage and log, only hunks that removed an assertion or a limit were read.
 
 ## Weaker than before, and corrected
