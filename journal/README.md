@@ -55,6 +55,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [A slow node gives up its leaders](decisions/slow-nodes.md)
 - [Balance by load and bytes, and hot keys](decisions/load-balance.md)
 - [Lost zones and returning nodes](decisions/zones.md)
+- [Sites of 40 and 200 nodes, and six sites](decisions/large-sites.md)
 - [Membership changes](decisions/membership.md)
 - [The control plane](decisions/control-plane.md)
 - [Leader placement that cannot overload a node](decisions/leader-placement.md)
