@@ -24,8 +24,17 @@ final class AdaptiveRateLimiter {
   /** Requests are very slow above this multiple of the latency at which they are slow. */
   private static final double VERY_SLOW_MULTIPLE = 1.25;
 
-  /** On saturated resources, a catch-up keeps only this share of the minimum rate. */
-  private static final double SATURATED_SHARE = 0.125;
+  /**
+   * On saturated resources, a catch-up keeps this share of the minimum rate. It ends with its
+   * slowest node, and a large site always has one that is slow for another reason.
+   */
+  private static final double SATURATED_SHARE = 0.5;
+
+  /** It keeps only this share if the saturation lasts and the baseline is healthy. */
+  private static final double LOWEST_SHARE = 0.125;
+
+  /** A saturation lasts if it covers most of about this many periods. */
+  private static final int SATURATION_PERIOD_COUNT = 10;
 
   private static final double MAX_LATENCY_PER_BASELINE = 1.5;
 
@@ -64,6 +73,7 @@ final class AdaptiveRateLimiter {
   private double bytesPerSecond;
   private double measuredBytesPerSecond;
   private double meanTaskBytes;
+  private double saturatedPeriodShare;
   private long nextStartNanos;
   private long periodStartNanos;
   private long periodBytes;
@@ -163,11 +173,11 @@ final class AdaptiveRateLimiter {
     boolean probing = baseline.isProbing();
     double previousSlowNanos = getSlowNanos();
     baseline.recordPeriod(latencyNanos);
+    saturatedPeriodShare += ((saturated ? 1 : 0) - saturatedPeriodShare) / SATURATION_PERIOD_COUNT;
     overloaded =
         saturated
             && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
-            && baseline.getLastMeasuredNanos()
-                <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
+            && isYieldingUseful(baseline.getLastMeasuredNanos());
     if (!probing && isWorking()) {
       adjustRate(
           saturated || followerOverloaded || latencyNanos > getOverloadNanos(),
@@ -187,6 +197,12 @@ final class AdaptiveRateLimiter {
 
   private boolean isWorking() {
     return periodBytes > 0 || getDelayNanos() > 0;
+  }
+
+  /** Returns whether requests lack resources, and would meet their target with more. */
+  private boolean isYieldingUseful(long baselineNanos) {
+    return saturatedPeriodShare > 0.5
+        && baselineNanos <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
   }
 
   private double getSlowNanos() {
@@ -214,15 +230,16 @@ final class AdaptiveRateLimiter {
     // A limit above the used rate restrains nothing, so a decrease starts from the lower one.
     double rate =
         factor * (factor < 1 ? Math.min(bytesPerSecond, usedBytesPerSecond) : bytesPerSecond);
-    // A jump back to the minimum would saturate the node again.
-    double lowestRate = SATURATED_SHARE * (double) limits.minBytesPerSecond();
-    if (catchingUp && bytesPerSecond <= lowestRate && saturated && latencyNanos > getSlowNanos()) {
-      baseline.startProbe();
+    double lowestRate = LOWEST_SHARE * (double) limits.minBytesPerSecond();
+    double floorRate = (saturated ? SATURATED_SHARE : 1) * getMinBytesPerSecond();
+    if (saturated && isYieldingUseful(baseline.getNanos())) {
+      floorRate = lowestRate;
+      if (catchingUp && bytesPerSecond <= lowestRate && latencyNanos > getSlowNanos()) {
+        baseline.startProbe();
+      }
     }
-    double minRate =
-        saturated
-            ? lowestRate
-            : Math.min(getMinBytesPerSecond(), IDLE_FACTORS.slow * bytesPerSecond);
+    // A jump back to the floor would saturate the node again.
+    double minRate = Math.min(floorRate, IDLE_FACTORS.slow * bytesPerSecond);
     bytesPerSecond = Math.clamp(rate, minRate, (double) limits.maxBytesPerSecond());
   }
 

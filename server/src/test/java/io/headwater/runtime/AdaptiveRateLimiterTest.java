@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdaptiveRateLimiterTest {
   private static final Limits LIMITS = new Limits(16 << 20, 1 << 30, Duration.ofMillis(4));
@@ -139,11 +141,11 @@ class AdaptiveRateLimiterTest {
   @Test
   void firstDecreaseHalvesTheUsedRateAndNotTheLimit() {
     runSeconds(60, 2, false);
+    saturated = true;
     for (int period = 0; period < 100; period++) {
       runPeriod(2, 4_000_000);
     }
 
-    saturated = true;
     runPeriod(20, 4_000_000);
 
     assertThat(limiter.getBytesPerSecond()).isCloseTo(20_000_000, withinPercentage(1));
@@ -173,10 +175,42 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
-  void catchUpYieldsOnANodeWhoseQueuesAreFullAnyway() {
+  void catchUpKeepsHalfOfTheMinimumOnANodeWhoseQueuesAreFullAnyway() {
     runSeconds(60, 500, false);
+    measureMeanRate(30, _ -> 500);
 
-    assertThat(measureMeanRate(60, _ -> 500)).isLessThan(LIMITS.minBytesPerSecond() / 7.0);
+    assertThat(measureMeanRate(60, _ -> 500))
+        .isCloseTo(LIMITS.minBytesPerSecond() / 2.0, withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10, 30})
+  void stealTimeThatComesAndGoesDoesNotStopACatchUp(int baselineMillis) {
+    var random = new SplittableRandom(1);
+    runSeconds(60, baselineMillis, false);
+
+    double rateSum = 0;
+    for (int phase = 0; phase < 12; phase++) {
+      saturated = phase % 4 != 0;
+      int meanMillis = saturated ? random.nextInt(30, 400) : baselineMillis;
+      rateSum += measureMeanRate(15, _ -> random.nextInt(meanMillis / 2, 2 * meanMillis));
+    }
+
+    assertThat(rateSum / 12).isGreaterThan(0.7 * LINK_RATE);
+  }
+
+  @Test
+  void briefSaturationsCauseNoReportAndKeepHalfOfTheMinimum() {
+    runSeconds(60, 2, false);
+    runSeconds(30, 2, true);
+
+    for (int period = 0; period < 600; period++) {
+      saturated = period % 3 == 0;
+      runPeriod(20, limiter.getBytesPerSecond() / 10);
+
+      assertThat(limiter.isOverloaded()).isFalse();
+      assertThat(limiter.getBytesPerSecond()).isGreaterThanOrEqualTo(LIMITS.minBytesPerSecond() / 2);
+    }
   }
 
   @Test
@@ -194,11 +228,11 @@ class AdaptiveRateLimiterTest {
   @Test
   void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
     runSeconds(60, 0, false);
-    for (int period = 0; period < 20; period++) {
+    for (int period = 0; period < 300; period++) {
       limiter.yieldToFollower();
       runPeriod(0, limiter.getBytesPerSecond() / 10);
     }
-    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 2);
     assertThat(limiter.isOverloaded()).isFalse();
 
     runSeconds(3, 0, true);
