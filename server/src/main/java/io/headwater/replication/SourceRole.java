@@ -177,12 +177,14 @@ final class SourceRole implements SiteRole {
    * then a sink's backlog.
    */
   void enforceQueueBound() {
-    // The margin is for entries that are proposed before the trim is.
+    // The margin is for entries that are proposed before the trim is. Streams keep a quarter.
     long bound = context.getConfig().queueMaxBytes();
     long maxBytes =
-        bound
-            - Math.min(bound / 4, MAX_QUEUE_MARGIN_BYTES)
-            - CatchUpPolicy.getReservedBytes(context);
+        Math.max(
+            bound / 4,
+            bound
+                - Math.min(bound / 4, MAX_QUEUE_MARGIN_BYTES)
+                - CatchUpPolicy.getReservedBytes(context));
     PartitionState evaluated = context.getPendingState().getState();
     PartitionState applied = context.getAppliedState();
     if (evaluated.getQueueBytes() <= maxBytes

@@ -21,7 +21,8 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
    * The range of the rate limit, and the latency that steers it.
    *
    * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work
-   *     finishes. A catch-up on saturated resources keeps half of it, or an eighth while that makes reads fast.
+   *     finishes. A catch-up on saturated resources keeps half of it, or an eighth while that makes
+   *     reads fast.
    * @param targetReadLatency the foreground read latency above which the rate falls
    */
   public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {

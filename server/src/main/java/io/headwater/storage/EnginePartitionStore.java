@@ -494,11 +494,22 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
     @Override
     public void deleteRowsBefore(Table table, byte[] endKey) {
-      deleteRows(table, new byte[0], endKey);
       if (table == Table.QUEUE) {
         byte[] endRowKey = Table.QUEUE.getSection().encodeRowKey(endKey);
-        steps.add(() -> queueRange = queueRange.trimRowsBefore(endRowKey));
+        steps.add(() -> trimQueue(endRowKey));
+      } else {
+        deleteRows(table, new byte[0], endKey);
       }
+    }
+
+    /**
+     * A snapshot may keep the rows of an earlier trim. RocksDB would rewrite them for each later
+     * deletion that covers them (journal/decisions/snapshot-and-dropped-queue.md).
+     */
+    private void trimQueue(byte[] endRowKey) {
+      byte[] startRowKey = queueRange.start();
+      buffer.changeRows(rows -> rows.deleteRange(startRowKey, endRowKey));
+      queueRange = queueRange.trimRowsBefore(endRowKey);
     }
 
     @Override

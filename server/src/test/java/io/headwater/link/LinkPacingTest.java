@@ -8,6 +8,7 @@ import io.headwater.link.SiteLink.Traffic;
 import io.headwater.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,27 @@ class LinkPacingTest {
   @Tag("measurement")
   void fillsOneGigabitWith40NodesPerSite() {
     fillsTheLinkWithinTwoSeconds(40, 1000, 4);
+  }
+
+  /** Senders finish until two nodes are left. Runs only with {@code -DexcludedGroups=none}. */
+  @Test
+  @Tag("measurement")
+  void lastOf40NodesTakeTheWholeLink() {
+    double linkMbps = 941;
+    var sites = new SimulatedSites(1, linkMbps, 40, 40, 40).startAll();
+    var load = new LinkLoad(sites, 4000);
+    List<Sender> senders =
+        sites.getHosts("a").stream()
+            .flatMap(
+                host ->
+                    Stream.of("b", "c").map(site -> load.startSender(host, site, Traffic.REPAIR)))
+            .toList();
+    load.measure("40 nodes, 0-4 s", linkMbps, 4);
+    for (int nodeCount : new int[] {40, 10, 2}) {
+      senders.stream().skip(2L * nodeCount).forEach(sender -> sender.bytesPerSecond = 0);
+      load.measure(nodeCount + " nodes, first 2 s", linkMbps, 2);
+      assertPacingBounds(load.measure(nodeCount + " nodes", linkMbps, 6));
+    }
   }
 
   @Test

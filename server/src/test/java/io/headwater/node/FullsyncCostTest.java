@@ -7,6 +7,7 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.record.Version;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,15 +147,59 @@ class FullsyncCostTest {
         .isLessThan(1.1 * measureFourEditsPerKey("1GiB"));
   }
 
+  @Test
+  void queueThatWillNotBeReplayedGivesWayToARetainedSnapshotAboveHalfOfTheBound() {
+    // The snapshot keeps two thirds of the bound, and each round of edits queues 4% of it.
+    Sites sites = new Sites("queue_max_bytes = \"128MiB\"\n", 0);
+    editLargeRecords(sites, 0);
+    sites.deployment.waitUntilStreaming("a-1");
+
+    sites.runCut(
+        () -> IntStream.rangeClosed(1, 9).forEach(round -> editLargeRecords(sites, round)));
+
+    assertThat(sites.findSnapshotPosition()).isNotNull();
+  }
+
+  private static void editLargeRecords(Sites sites, int round) {
+    byte[] edit = new byte[4 << 10];
+    new SplittableRandom(round).nextBytes(edit);
+    byte[] record =
+        Records.createRecord(0, Records.NO_EXPIRY, Arrays.copyOf(edit, 64 << 10), 0, 64 << 10);
+    for (int start = 0; start < 1_360; start += 20) {
+      sites.writeKeys(start, start + 20, _ -> record);
+    }
+  }
+
+  @Test
+  void retainedSnapshotOutlivesAConfirmationThatTheCutHasDelayed() {
+    int keyCount = 4_300;
+    Sites sites = new Sites("", keyCount);
+    sites.deployment.simulator.runFor(Duration.ofSeconds(3));
+    sites.writeKeys(-10, 0, FullsyncCostTest::createValue);
+    // The sink receives these writes, but the cut drops its acknowledgements.
+    sites.deployment.simulator.runFor(Duration.ofMillis(200));
+    sites.deployment.cutSite("a");
+    sites.runCut(() -> editKeys(sites, keyCount, 4));
+    Version position = sites.findSnapshotPosition();
+    sites.link.setBytesPerSecond(10_000);
+
+    sites.deployment.waitForStatus(
+        "a-1", status -> status.sinks().getFirst().progress().state() == State.FULLSYNC);
+    sites.deployment.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(sites.getSink().progress().state()).isEqualTo(State.FULLSYNC);
+    assertThat(sites.findSnapshotPosition()).isNotNull().isEqualTo(position);
+  }
+
+  private static void editKeys(Sites sites, int keyCount, int editCount) {
+    IntStream.rangeClosed(1, editCount)
+        .forEach(number -> sites.writeKeys(0, keyCount, index -> editValue(index, number)));
+  }
+
   private static long measureFourEditsPerKey(String queueBound) {
     int keyCount = 4_300;
     Sites sites = new Sites("queue_max_bytes = \"" + queueBound + "\"\n", keyCount);
-    sites.runCut(
-        () -> {
-          for (int editNumber : List.of(1, 2, 3, 4)) {
-            sites.writeKeys(0, keyCount, index -> editValue(index, editNumber));
-          }
-        });
+    sites.runCut(() -> editKeys(sites, keyCount, 4));
     long byteCount = sites.measureCatchUp();
     assertThat(sites.readAtSink(0)).isEqualTo(editValue(0, 4));
     return byteCount;
@@ -255,6 +301,14 @@ class FullsyncCostTest {
       long initialBytes = link.getTransferredBytes() + reverseLink.getTransferredBytes();
       deployment.waitUntilStreaming("a-1");
       return link.getTransferredBytes() + reverseLink.getTransferredBytes() - initialBytes;
+    }
+
+    /** Returns the position of the retained snapshot of partition 0, or null if there is none. */
+    Version findSnapshotPosition() {
+      var snapshot = deployment.getCore("a-1").findPartition(0).getReplica().getRetainedSnapshot();
+      try (var lease = snapshot.acquireLease()) {
+        return lease == null ? null : lease.getPosition();
+      }
     }
 
     SiteStatus.Sink getSink() {

@@ -209,7 +209,8 @@ class AdaptiveRateLimiterTest {
       runPeriod(20, limiter.getBytesPerSecond() / 10);
 
       assertThat(limiter.isOverloaded()).isFalse();
-      assertThat(limiter.getBytesPerSecond()).isGreaterThanOrEqualTo(LIMITS.minBytesPerSecond() / 2);
+      assertThat(limiter.getBytesPerSecond())
+          .isGreaterThanOrEqualTo(LIMITS.minBytesPerSecond() / 2);
     }
   }
 

@@ -83,6 +83,23 @@ class WriteBufferTest {
   }
 
   @Test
+  void queueTrimDoesNotDeleteTheRowsOfAnEarlierTrimAgain() {
+    for (byte rowKey = 1; rowKey <= 3; rowKey++) {
+      writtenMutations.clear();
+      StoreBatch batch = store.beginBatch();
+      batch.putRow(Table.QUEUE, new byte[] {rowKey}, new byte[100]);
+      batch.deleteRowsBefore(Table.QUEUE, new byte[] {rowKey});
+      batch.commit(TestStores.HEADER);
+      store.writeCheckpoint();
+    }
+
+    assertThat(writtenMutations)
+        .filteredOn(Mutation.DeleteRange.class::isInstance)
+        .map(mutation -> ((Mutation.DeleteRange) mutation).startKey())
+        .containsExactly(Table.QUEUE.getSection().encodeRowKey(new byte[] {2}));
+  }
+
+  @Test
   void patchesApplyOnceWhileBothTheBufferAndTheEngineHoldThem() {
     writeVersions(0, 1);
     store.writeCheckpoint();

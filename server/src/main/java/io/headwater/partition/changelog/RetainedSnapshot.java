@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot of a source replica from the position that all sinks have confirmed, or just after it.
+ * A snapshot of a source replica from the position that all sinks have confirmed, or close to it.
  * There is none while they have confirmed everything. After a cut it holds the records that the
  * sinks hold, so a repair can be one exact delta however often the key was written. It is only an
  * optimization: a restart or its byte bound discards it. If it keeps too large a write buffer on
@@ -46,6 +46,9 @@ public final class RetainedSnapshot {
       }
     }
   }
+
+  /** Far above 1, because a key that changed after the snapshot and is confirmed is sent whole. */
+  private static final long MAX_UNCONFIRMED_PER_PASSED_CHANGE = 32;
 
   private final PartitionStore store;
   private final LongSupplier maxBytes;
@@ -120,7 +123,7 @@ public final class RetainedSnapshot {
   public void updateSnapshot(PartitionState state) {
     if (!isNeeded(state)) {
       discardSnapshot();
-    } else if (state.confirmedPosition().isAfter(position) || position.equals(Version.ZERO)) {
+    } else if (isOutdated(state) || position.equals(Version.ZERO)) {
       replaceSnapshot(state);
     }
     if (lease != null && lease.snapshot.exceedsHeapShare()) {
@@ -129,6 +132,19 @@ public final class RetainedSnapshot {
       }
     }
     bytesWithQueue = retainedBytes + state.getQueueBytes();
+  }
+
+  /**
+   * The last confirmations before a cut may arrive only after it. A new snapshot would then lack
+   * the bases of the whole cut, and keep the queue that is about to be dropped.
+   */
+  private boolean isOutdated(PartitionState state) {
+    Version confirmed = state.confirmedPosition();
+    long passedCount = confirmed.sequence() - position.sequence();
+    long unconfirmedCount = state.position().sequence() - confirmed.sequence();
+    return confirmed.isAfter(position)
+        && (confirmed.epoch() != position.epoch()
+            || passedCount * MAX_UNCONFIRMED_PER_PASSED_CHANGE >= unconfirmedCount);
   }
 
   private static boolean isConfirmed(PartitionState state) {

@@ -34,17 +34,20 @@ public final class CatchUpPolicy {
   private CatchUpPolicy() {}
 
   /**
-   * Returns the part of the queue's bound that the retained snapshot may take from the queue: up to
-   * half, or none if a replay would be chosen. The snapshot goes when the two no longer fit.
+   * Returns the part of the queue's bound that the retained snapshot may take from the queue: none
+   * if a replay would be chosen, up to half if it would be without the snapshot, and otherwise all
+   * that it needs. The snapshot goes when the two no longer fit.
    */
   public static long getReservedBytes(LeaderContext context) {
     RetainedSnapshot snapshot = context.getReplica().getRetainedSnapshot();
-    boolean repairs =
-        context.getConfig().catchUp() == CatchUp.AUTO
-            && snapshot.getRewriteShare() > MIN_REWRITE_SHARE_WITH_SNAPSHOT;
-    return repairs
-        ? Math.min(snapshot.getRetainedBytes(), context.getConfig().queueMaxBytes() / 2)
-        : 0;
+    double rewriteShare = snapshot.getRewriteShare();
+    if (context.getConfig().catchUp() != CatchUp.AUTO
+        || rewriteShare <= MIN_REWRITE_SHARE_WITH_SNAPSHOT) {
+      return 0;
+    }
+    return rewriteShare > MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT
+        ? snapshot.getRetainedBytes()
+        : Math.min(snapshot.getRetainedBytes(), context.getConfig().queueMaxBytes() / 2);
   }
 
   /**
