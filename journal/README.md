@@ -102,6 +102,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Fullsync: hashes decide, everything else is a hint](decisions/fullsync-protocol.md)
 - [Choosing how to catch up](decisions/catch-up.md)
 - [The rate of a catch-up](decisions/catch-up-control.md)
+- [The retained snapshot and the dropped queue](decisions/snapshot-and-dropped-queue.md)
 - [What a catch-up costs, and how fast it may go](decisions/catch-up-cpu.md)
 - [Latency at the start of a catch-up](decisions/catch-up-latency.md)
 - [The end of a catch-up, and a hung gateway](decisions/catch-up-tail.md)

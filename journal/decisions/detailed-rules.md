@@ -193,6 +193,7 @@ size. A replica that is updated in place receives only that part. So neither an 
 While sinks are behind, each source replica keeps a storage snapshot from the start of the cut.
 It supplies the sinks' versions for exact deltas, and counts toward the queue's bound. A full disk releases it.
 If it would keep more than the partition's share of the write buffers on the heap, it reverts to the preceding checkpoint.
+The queue gives way to it as far as the backlog would be repaired instead of replayed: by half of the bound above 30% of rewrites, and by three quarters above 80%.
 
 ### Exact groups
 
