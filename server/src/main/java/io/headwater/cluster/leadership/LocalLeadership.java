@@ -44,6 +44,12 @@ public final class LocalLeadership {
   /** Exceeds the time within which all nodes of a site notice a cut or a heal. */
   private static final Duration LINK_FAILOVER_DELAY = Duration.ofSeconds(3);
 
+  /**
+   * The further delay if most replicas lack the link. The other site is then the likely cause, and
+   * the few connected nodes would get all leaders.
+   */
+  private static final Duration MINORITY_LINK_FAILOVER_DELAY = Duration.ofSeconds(60);
+
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_TRANSFERS_PER_TICK = 16;
 
@@ -300,7 +306,7 @@ public final class LocalLeadership {
         candidates.stream()
             .filter(nodeId -> directory.getHealth(nodeId).leaderWeight() > 0)
             .filter(nodeId -> directory.hasAllLinksOf(nodeId, localNodeId))
-            .filter(nodeId -> required || nodeId == preferred || isLinkFailoverDue(nodeId))
+            .filter(nodeId -> required || nodeId == preferred || isLinkFailoverDue(nodeId, voters))
             .toList();
     List<Integer> eligible = required && connected.isEmpty() ? candidates : connected;
     if (eligible.isEmpty()) {
@@ -354,9 +360,19 @@ public final class LocalLeadership {
         nodeId -> linkFailoverTimesNanos.putIfAbsent(nodeId, context.computeDeadline(delay)));
   }
 
-  private boolean isLinkFailoverDue(int nodeId) {
+  private boolean isLinkFailoverDue(int nodeId, List<Integer> voters) {
     Long failoverTimeNanos = linkFailoverTimesNanos.get(nodeId);
-    return failoverTimeNanos != null && context.hasPassed(failoverTimeNanos);
+    if (failoverTimeNanos == null) {
+      return false;
+    }
+    List<Integer> liveVoters = voters.stream().filter(directory::isReachable).toList();
+    long connectedCount =
+        liveVoters.stream()
+            .filter(voter -> !directory.hasAllLinksOf(context.getLocalNodeId(), voter))
+            .count();
+    boolean minority = 2 * connectedCount < liveVoters.size();
+    return context.hasPassed(
+        failoverTimeNanos + (minority ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
   }
 
   private boolean tryReserveTransfer() {

@@ -32,6 +32,24 @@ final class PartialLinkFailureTest {
   }
 
   @Test
+  void movesLeadershipToTheOnlyConnectedNodeOnlyAfterAMinute() {
+    ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(3);
+    sites.runForSeconds(3);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    SiteNode follower =
+        sites.siteA.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    sites.deployment.network.partition(
+        List.of(leader.name, follower.name),
+        sites.siteB.nodes.stream().map(node -> node.name).toList());
+
+    sites.runForSeconds(50);
+    assertThat(sites.findLeader(sites.siteA)).isEqualTo(leader);
+    sites.runForSeconds(20);
+    assertThat(sites.findLeader(sites.siteA)).isNotIn(leader, follower);
+    assertCurrent(sites, sites.siteB, 5);
+  }
+
+  @Test
   void keepsLeadersThroughACutOfTheWholeSite() {
     ScriptedSites sites = ScriptedSites.startSites(3);
     sites.runForSeconds(3);
