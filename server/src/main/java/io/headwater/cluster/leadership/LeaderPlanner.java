@@ -282,10 +282,8 @@ final class LeaderPlanner {
     double ratio =
         hasRoom(target, partition, shares.getEvenLoad(target)) ? 1 : NodeCapacity.SPARE_DELAY_RATIO;
     return delaysIgnored
-        || NodeCapacity.getQueueingSeconds(getNode(target).health())
-            <= Math.max(
-                NodeCapacity.MAX_SPARE_DELAY_SECONDS,
-                NodeCapacity.getMaxDelaySeconds(leader.health()) / ratio);
+        || getNode(target)
+            .hasSpareCapacity(NodeCapacity.getMaxDelaySeconds(leader.health()), ratio);
   }
 
   /** Rounds to whole partitions. A busy partition counts as a mean one, or it could never move. */

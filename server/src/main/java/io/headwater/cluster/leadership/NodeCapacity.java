@@ -11,7 +11,7 @@ import io.headwater.cluster.model.Resource;
  */
 record NodeCapacity(NodeHealth health, boolean receiving) {
   /** Up to this queueing delay, a node has spare capacity. */
-  static final double MAX_SPARE_DELAY_SECONDS = 0.01;
+  private static final double MAX_SPARE_DELAY_SECONDS = 0.01;
 
   /** It also has some compared with a node whose delay is this many times its own. */
   static final double SPARE_DELAY_RATIO = 3;
@@ -28,6 +28,16 @@ record NodeCapacity(NodeHealth health, boolean receiving) {
     Resource cause = health.slowResource();
     return getWeight() == 0
         && (cause == Resource.DISK_READ || cause == Resource.NETWORK || cause == Resource.CPU);
+  }
+
+  /**
+   * Returns whether a leader may come from a node that delays reads by {@code otherDelaySeconds}.
+   * Long queues must be {@code ratio} times shorter than that, and a slow device no slower.
+   */
+  boolean hasSpareCapacity(double otherDelaySeconds, double ratio) {
+    return getQueueingSeconds(health)
+            <= Math.max(MAX_SPARE_DELAY_SECONDS, otherDelaySeconds / ratio)
+        && getMaxDelaySeconds(health) <= Math.max(SATURATION_DELAY_SECONDS, otherDelaySeconds);
   }
 
   /** Returns the time that a task waits for a thread, which grows quickly near saturation. */

@@ -111,6 +111,18 @@ class LeaderPlannerTest {
         .containsExactly(7, 8, 7, 8, 2);
   }
 
+  @Test
+  void nodeWithASlowerNetworkGetsNoLeader() {
+    NodeCapacity fast = createNode(1, Resource.CPU, 0.002);
+    var congested =
+        new NodeCapacity(
+            new NodeHealth(1, null, Map.of(Resource.NETWORK, 0.045)), /* receiving= */ true);
+    NodeCapacity stolen = createNode(0, Resource.CPU_STEAL, 0.03);
+
+    assertThat(planLeaderCounts(fast, congested, fast, fast, stolen))
+        .containsExactly(8, 6, 8, 8, 2);
+  }
+
   private static int[] planLeaders(
       List<List<Integer>> replicas, double[] loads, Map<Integer, Double> weights, int[] leaders) {
     Map<Integer, NodeCapacity> nodes = new TreeMap<>();
