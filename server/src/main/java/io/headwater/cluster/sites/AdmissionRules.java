@@ -54,9 +54,13 @@ record AdmissionRules(
       return document;
     }
     membership = new AdditionRules(document, reports.values()).confirmAdditions(membership);
-    // The operator has accepted what this learner has served, and nothing else.
-    for (String other : listOtherEmptiedSites()) {
-      membership = membership.updateSite(other, site -> site.withReconciledEpoch(Epochs.NONE));
+    if (hasLostDisks(learner)
+        || learner.voterState().resetAccepted()
+        || getSettings().approval() != Approval.NONE) {
+      // The operator has accepted what this learner has served, and nothing else.
+      for (String other : listOtherEmptiedSites()) {
+        membership = membership.updateSite(other, site -> site.withReconciledEpoch(Epochs.NONE));
+      }
     }
     return document.withMembership(
         membership.updateSite(

@@ -103,6 +103,23 @@ final class LearnerAdmissionTest {
   }
 
   @Test
+  void emptiedSinkNeedsNoResetAfterTheAdmissionOfANewSite() {
+    var fourSites = new ScriptedSites(1, RunParameters.createDefault(1, 2, 12).withFourthSite());
+    Site newSite = fourSites.deployment.sites.getLast();
+    fourSites.dropMessages(newSite, SourceMessage.class);
+    fourSites.deployment.startNodes();
+    int write = fourSites.writeKey(fourSites.siteA, fourSites.getKey(0));
+    fourSites.runForSeconds(5);
+    fourSites.wipeSite(fourSites.siteC);
+    fourSites.dropMessages(fourSites.siteC, SourceMessage.class);
+    fourSites.waitUntil(() -> fourSites.getStatus(newSite).voter());
+
+    fourSites.deliverAllMessages();
+
+    assertThat(fourSites.readKey(fourSites.siteC, fourSites.getKey(0))).isEqualTo(write);
+  }
+
+  @Test
   void twoEmptiedSinksNeedAForcedReset() {
     sites.wipeSite(sites.siteB);
     sites.wipeSite(sites.siteC);
