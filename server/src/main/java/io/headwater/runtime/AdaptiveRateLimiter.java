@@ -201,8 +201,11 @@ final class AdaptiveRateLimiter {
 
   /** Returns whether requests lack resources, and would meet their target with more. */
   private boolean isYieldingUseful(long baselineNanos) {
-    return saturatedPeriodShare > 0.5
-        && baselineNanos <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
+    return saturatedPeriodShare > 0.5 && isHealthy(baselineNanos);
+  }
+
+  private boolean isHealthy(long baselineNanos) {
+    return baselineNanos <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
   }
 
   private double getSlowNanos() {
@@ -234,13 +237,26 @@ final class AdaptiveRateLimiter {
     double floorRate = (saturated ? SATURATED_SHARE : 1) * getMinBytesPerSecond();
     if (saturated && isYieldingUseful(baseline.getNanos())) {
       floorRate = lowestRate;
-      if (catchingUp && bytesPerSecond <= lowestRate && latencyNanos > getSlowNanos()) {
-        baseline.startProbe();
-      }
+    }
+    if (catchingUp && saturated && latencyNanos > getSlowNanos() && allowsProbe(floorRate)) {
+      baseline.startProbe();
     }
     // A jump back to the floor would saturate the node again.
     double minRate = Math.min(floorRate, IDLE_FACTORS.slow * bytesPerSecond);
     bytesPerSecond = Math.clamp(rate, minRate, (double) limits.maxBytesPerSecond());
+  }
+
+  /**
+   * Returns whether the rate is at {@code floorRate}, and a new baseline could raise it. A healthy
+   * baseline is replaced only at the lowest rate, or it would include the effect of the work.
+   */
+  private boolean allowsProbe(double floorRate) {
+    boolean atFloor =
+        bytesPerSecond <= floorRate && IDLE_FACTORS.slow * bytesPerSecond >= floorRate;
+    return atFloor
+        && (isHealthy(baseline.getNanos())
+            ? isYieldingUseful(baseline.getNanos())
+            : latencyNanos <= getOverloadNanos());
   }
 
   private void sampleBaseline() {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * Estimates the latency that foreground requests would have without background work. It is sampled
  * while there is none. That estimate can be outdated during a long catch-up, since a reconnected
- * sink also applies live writes, so a <i>probe</i> measures it again while the work has almost
- * stopped (journal/decisions/catch-up-control.md).
+ * sink also applies live writes, so a <i>probe</i> measures it again while the work is at its
+ * lowest rate (journal/decisions/catch-up-control.md).
  */
 final class LatencyBaseline {
   /** The idle baseline is the upper quartile of this many samples, which cover one minute. */

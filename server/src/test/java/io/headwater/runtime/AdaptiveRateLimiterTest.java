@@ -200,6 +200,14 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void nodeThatWasSlowBeforeACatchUpMeasuresItsBaselineAgain() {
+    saturated = true;
+    runSeconds(60, 20, false);
+
+    assertThat(measureMeanRate(120, _ -> 80)).isGreaterThan(0.9 * LINK_RATE);
+  }
+
+  @Test
   void briefSaturationsCauseNoReportAndKeepHalfOfTheMinimum() {
     runSeconds(60, 2, false);
     runSeconds(30, 2, true);
