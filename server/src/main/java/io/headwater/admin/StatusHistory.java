@@ -51,15 +51,18 @@ final class StatusHistory {
   private long nextIndex;
 
   /** Returns the samples from the index in the parameter {@code from} of {@code uri}, or all. */
-  synchronized AdminResponse answerQuery(QueryStringDecoder uri) {
+  AdminResponse answerQuery(QueryStringDecoder uri) {
     String fromIndex = uri.parameters().getOrDefault("from", List.of("0")).getFirst();
     if (!fromIndex.matches("[0-9]{1,18}")) {
       return AdminResponse.createError(
           HttpResponseStatus.BAD_REQUEST, "from must be the next_index of an earlier response");
     }
-    long skippedCount = Math.max(0, Long.parseLong(fromIndex) - (nextIndex - samples.size()));
-    return AdminResponse.createJson(
-        new Samples(startMillis, nextIndex, samples.stream().skip(skippedCount).toList()));
+    return AdminResponse.createJson(copySamples(Long.parseLong(fromIndex)));
+  }
+
+  private synchronized Samples copySamples(long fromIndex) {
+    long skippedCount = Math.max(0, fromIndex - (nextIndex - samples.size()));
+    return new Samples(startMillis, nextIndex, samples.stream().skip(skippedCount).toList());
   }
 
   /** Ignores {@code status} if no sample is due. */

@@ -30,12 +30,12 @@ final class LargeSiteTest {
     deployment.cutSite("a");
     runForSeconds(6);
     deployment.network.healAll();
-    // The handshakes of the first zone take 2.5 s, as they may on a full link.
+    // The handshakes of the first zone take 3 s, as they may on a full link.
     deployment.network.partition(
         deployment.configs.getNodeNames("a").subList(0, 8), deployment.configs.getNodeNames("b"));
     deployment.network.partition(
         deployment.configs.getNodeNames("a").subList(0, 8), deployment.configs.getNodeNames("c"));
-    deployment.simulator.runFor(Duration.ofMillis(2500));
+    runForSeconds(3);
     deployment.network.healAll();
     runForSeconds(4);
     assertSinksAreCurrent("a-40");
