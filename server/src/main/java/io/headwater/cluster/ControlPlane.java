@@ -166,7 +166,8 @@ public final class ControlPlane {
     replicas =
         new ReplicaReconciler(
             context, metadata, metadataClient, store, storeScheduler, node, stored);
-    moves = new MoveExecutor(context, metadata, metadataClient, node);
+    moves = new MoveExecutor(context, metadata, metadataClient, calls, node);
+    moves.registerHandlers(server);
     controller = new MembershipController(context, metadata, directory, calls);
 
     lagReports = new LagReports(context, metadata, node);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.command.PartitionScan;
+import io.headwater.record.Records;
 import io.headwater.simulation.SimulatedNetwork.Traffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,66 @@ final class LargeSiteTest {
     deployment.writeKey("b-40", "promoted");
     runForSeconds(2);
     assertThat(deployment.hasKey("c-40", "promoted")).isTrue();
+  }
+
+  @Test
+  void twoHundredNodesAreBalancedAndSurviveALostZone() {
+    startSites(List.of("a"), 200, 1024);
+    assertThat(listReports("a-200"))
+        .hasSize(200)
+        .allMatch(report -> report.replicaCount() <= 26 && report.leaderCount() <= 6);
+
+    // A node exchanges two heartbeats per second with each other node, and acknowledges them.
+    Traffic idle = measureTrafficPerSecond("a", 1);
+    assertThat(idle.messageCount() / 200).isLessThan(1200);
+    assertThat(idle.byteCount() / 200).isLessThan(100_000);
+
+    powerOffNodes("a", 1, 40);
+    runForSeconds(3);
+    assertThat(deployment.getStatus("a-200").acceptingWrites()).isTrue();
+    assertThat(listReports("a-200")).hasSize(160).allMatch(report -> report.leaderCount() <= 8);
+  }
+
+  @Test
+  void metadataLeaderSendsFewDocumentsForTheEvacuationOfAZone() {
+    startSites(List.of("a"), 40, 256);
+    powerOffNodes("a", 1, 8);
+    runForSeconds(3);
+    long startBytes = sumTraffic("a").byteCount();
+
+    deployment.awaitResult(
+        deployment.getOperations("a-40").getMembership().evacuateNodes(List.of(), "z0", true));
+
+    assertThat(listReports("a-40")).hasSize(32).allMatch(report -> report.replicaCount() == 40);
+    // A document has about 25 KB, so one revision for each of the 256 moves would take 200 MB.
+    assertThat(sumTraffic("a").byteCount() - startBytes).isLessThan(60_000_000);
+  }
+
+  @Test
+  void noneOfSixSitesSendsOverTwoCopiesOfTheWrites() {
+    List<String> sites = List.of("a", "b", "c", "d", "e", "f");
+    startSites(sites, 5, 10);
+    runForSeconds(5);
+    List<Long> startBytes = sites.stream().map(this::sumLinkBytes).toList();
+    var random = new SplittableRandom(1);
+    int writeCount = 1000;
+    byte[] value = new byte[2000];
+
+    for (int index = 0; index < writeCount; index++) {
+      random.nextBytes(value);
+      byte[] record = Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
+      assertThat(deployment.awaitResult(deployment.submitRecord("a-1", "key:" + index, record)))
+          .isNull();
+    }
+    deployment.waitUntilStreaming("a-1");
+
+    for (String site : sites) {
+      assertThat(deployment.getStatus(site + "-1").keyCount()).isEqualTo(writeCount);
+      double copyCount =
+          (double) (sumLinkBytes(site) - startBytes.get(sites.indexOf(site)))
+              / (writeCount * value.length);
+      assertThat(copyCount).as("copies that %s has sent", site).isLessThan(2.1);
+    }
   }
 
   /** Each node probes each partition for its SCAN, from its start until it gets an answer. */
@@ -122,11 +184,22 @@ final class LargeSiteTest {
         .forEach(deployment.network::powerOff);
   }
 
-  /** Returns what the hosts whose names start with {@code prefix} send. */
+  /** Returns what the hosts whose names start with {@code prefix} have sent. */
+  private Traffic sumTraffic(String prefix) {
+    return deployment.network.sumTraffic((sender, _) -> sender.startsWith(prefix));
+  }
+
+  private long sumLinkBytes(String site) {
+    return deployment
+        .network
+        .sumTraffic((sender, receiver) -> sender.startsWith(site) && !receiver.startsWith(site))
+        .byteCount();
+  }
+
   private Traffic measureTrafficPerSecond(String prefix, int seconds) {
-    Traffic start = deployment.network.sumTraffic((sender, _) -> sender.startsWith(prefix));
+    Traffic start = sumTraffic(prefix);
     runForSeconds(seconds);
-    Traffic end = deployment.network.sumTraffic((sender, _) -> sender.startsWith(prefix));
+    Traffic end = sumTraffic(prefix);
     return new Traffic(
         (end.messageCount() - start.messageCount()) / seconds,
         (end.byteCount() - start.byteCount()) / seconds);

@@ -7,12 +7,17 @@ import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.Move;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.Procedure;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Gives the partitions that this node leads the voters that the document names, and ends their
@@ -22,13 +27,25 @@ import java.util.TreeMap;
  * it never undoes a move that an earlier leader executed. It ends a move only after a majority has
  * confirmed it as the leader with the final membership committed, because the replica that was left
  * out is then deleted.
+ *
+ * <p>Each revision of the document goes to every node, so the metadata leader collects the
+ * completions and ends many moves in one revision.
  */
 public final class MoveExecutor {
   private record Completion(Move move, List<Integer> voters) {}
 
+  private record Report(List<Completion> completions) {}
+
+  private static final Procedure<Report, Boolean> REPORT_COMPLETIONS =
+      new Procedure<>("report_completed_moves", Report.class, Boolean.class);
+
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REPORT_PERIOD = Duration.ofMillis(200);
+
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final MetadataClient client;
+  private final CallClient calls;
   private final LocalNode node;
 
   /** For each partition, the Raft group's term in which this node last read the document. */
@@ -36,18 +53,43 @@ public final class MoveExecutor {
 
   private final Map<Integer, Completion> completions = new TreeMap<>();
   private boolean reading;
+  private boolean reporting;
+  private long nextReportNanos;
+
+  /** Whether the last report failed, as it does at a metadata leader of release 0.3.0. */
+  private boolean reportFailed;
 
   public MoveExecutor(
-      ControlContext context, MetadataGroup metadata, MetadataClient client, LocalNode node) {
+      ControlContext context,
+      MetadataGroup metadata,
+      MetadataClient client,
+      CallClient calls,
+      LocalNode node) {
     this.context = context;
     this.metadata = metadata;
     this.client = client;
+    this.calls = calls;
     this.node = node;
+    nextReportNanos = context.clock().getNanoTime();
+  }
+
+  public void registerHandlers(CallServer server) {
+    server.registerProcedure(
+        REPORT_COMPLETIONS,
+        (_, report) -> {
+          // A late report must not replace the completion of a later move.
+          List<Move> moves = metadata.getDocument().layout().moves();
+          report.completions().stream()
+              .filter(completion -> moves.contains(completion.move()))
+              .forEach(completion -> completions.put(completion.move().partition(), completion));
+          return CompletableFuture.completedFuture(true);
+        });
   }
 
   public void handleTick() {
     SiteLayout layout = metadata.getDocument().layout();
     completions.values().removeIf(completion -> !layout.moves().contains(completion.move()));
+    reportCompletions();
     Map<Integer, Long> unreadTerms = new HashMap<>();
     node.getReplicas()
         .forEach(
@@ -89,13 +131,40 @@ public final class MoveExecutor {
     }
   }
 
-  /** Returns {@code document} without the moves that this node has completed. */
+  /** Returns {@code document} without the completed moves, if this node has to end them. */
   public SiteMetadata computeDocument(SiteMetadata document) {
+    if (!metadata.isLeader() && !reportFailed) {
+      return document;
+    }
     SiteLayout layout = document.layout();
     for (Completion completion : completions.values()) {
       layout = layout.finishMove(completion.move(), completion.voters());
     }
     return document.withLayout(layout);
+  }
+
+  /** Repeats the report until the moves have ended, because the metadata leader may change. */
+  private void reportCompletions() {
+    if (completions.isEmpty()
+        || metadata.isLeader()
+        || reporting
+        || !context.hasPassed(nextReportNanos)) {
+      return;
+    }
+    reporting = true;
+    var _ =
+        calls
+            .callLeaders(
+                REPORT_COMPLETIONS,
+                new Report(List.copyOf(completions.values())),
+                List.of(SiteLayout.METADATA_GROUP_ID),
+                REPORT_TIMEOUT)
+            .thenAccept(
+                results -> {
+                  reporting = false;
+                  reportFailed = !results.errors().isEmpty();
+                  nextReportNanos = context.computeDeadline(REPORT_PERIOD);
+                });
   }
 
   private void confirmCompletion(RaftGroup group, long term, Move move, Membership target) {

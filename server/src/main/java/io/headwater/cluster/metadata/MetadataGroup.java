@@ -30,6 +30,9 @@ public final class MetadataGroup {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataGroup.class);
 
+  /** {@code revision} is that of the candidate, or 0 for a read. */
+  private record Proposal(long revision, CompletableFuture<SiteMetadata> result) {}
+
   private final ControlContext context;
   private final SiteMetadata configured;
   private final Consensus consensus;
@@ -37,11 +40,14 @@ public final class MetadataGroup {
   private final Scheduler machineScheduler;
   private final Runnable changeListener;
   private @Nullable RaftGroup raftGroup;
-  private final Map<Long, CompletableFuture<SiteMetadata>> proposals = new LinkedHashMap<>();
+  private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private volatile SiteMetadata document;
   private volatile SiteDirective directive;
   private volatile byte[] encodedDocument = new byte[0];
   private long leaderTerm;
+
+  /** The revision after the last proposal that was applied in {@link #leaderTerm}, or 0. */
+  private long appliedRevision;
 
   /**
    * @param stored the document from which this node restarts, if any
@@ -150,9 +156,18 @@ public final class MetadataGroup {
     }
     long proposalId = context.random().nextLong();
     var result = new CompletableFuture<SiteMetadata>();
-    proposals.put(proposalId, result);
-    getRaftGroup().propose(leaderTerm, MetadataStateMachine.encodeProposal(proposalId, candidate));
+    // All nodes may propose at once, and each entry goes to all of them. A read has the same
+    // result.
+    SiteMetadata logged =
+        candidate == null || isRevisionTaken(candidate.revision()) ? null : candidate;
+    proposals.put(proposalId, new Proposal(logged == null ? 0 : logged.revision(), result));
+    getRaftGroup().propose(leaderTerm, MetadataStateMachine.encodeProposal(proposalId, logged));
     return result;
+  }
+
+  private boolean isRevisionTaken(long revision) {
+    return revision <= appliedRevision
+        || proposals.values().stream().anyMatch(proposal -> proposal.revision() == revision);
   }
 
   /** Makes the committed {@code candidate} current, unless this node knows a newer document. */
@@ -251,9 +266,10 @@ public final class MetadataGroup {
           .scheduler()
           .execute(
               () -> {
-                CompletableFuture<SiteMetadata> proposal = proposals.remove(proposalId);
+                Proposal proposal = proposals.remove(proposalId);
                 if (proposal != null) {
-                  proposal.complete(result == null ? document : result);
+                  appliedRevision = result == null ? 0 : result.revision();
+                  proposal.result().complete(result == null ? document : result);
                 }
               });
     }
@@ -270,12 +286,15 @@ public final class MetadataGroup {
           .execute(
               () -> {
                 leaderTerm = term;
+                appliedRevision = 0;
                 var abandoned = List.copyOf(proposals.values());
                 proposals.clear();
                 abandoned.forEach(
                     proposal ->
-                        proposal.completeExceptionally(
-                            new NotLeaderException(SiteLayout.METADATA_GROUP_ID)));
+                        proposal
+                            .result()
+                            .completeExceptionally(
+                                new NotLeaderException(SiteLayout.METADATA_GROUP_ID)));
               });
     }
   }
