@@ -16,7 +16,7 @@ stay below 20 MB, and the benchmark compares each site's `DBSIZE` with an exact 
 | Does a catch-up omit keys? | Three of a partition's four groups change about every 5 minutes. | Hot keys alone: the stream would overwrite any omission within a second. |
 | Unavailability | One request per connection. After 0.2 s without a reply, another node is asked too. | Pipelines let one partition delay the others. Waiting for the 5 s timeout measures the client. |
 | When did a fault begin? | Every node is probed four times per second. | A schedule as an input, which the operator would have to keep exact |
-| Record | Columns of differences with transposed bytes, compressed with LZMA: 3.0 to 3.1 bytes per operation on an overloaded machine | JSON lines; not measured |
+| Record | Columns of differences with transposed bytes, compressed with LZMA: 2.1 bytes per operation, and 3.1 on an overloaded machine | JSON lines; not measured |
 
 A wait runs from a request's start to the first success of that or a later request. It can be short of the true outage by one interval: 0.33 s for
 writes, 0.4 s for reads at the source, and 1.6 s at a sink.
@@ -32,15 +32,18 @@ with 256 partitions is measured as 12.1 s at the median and 12.5 s for the last 
 
 ## Rehearsals
 
-Sites of 6, 3 and 3 nodes in three zones, with TLS and 256 partitions, on a shared machine at a load of about 160. Each run had a 20 s cut, the loss of a zone,
-the loss of the source 20 s later, and `promote` 8 s after that. The machine dominates the times, so they are not figures of the product.
+Sites of 6, 3 and 3 nodes in three zones, with three replicas, TLS and 256 partitions, and no other clients. Each run had a cut of 12 or 20 s, the loss of a zone,
+the loss of the source 20 s later, and `promote` 8 s after that. The first two precede the bound on handshakes. On a shared machine, its load dominates the times.
 
-| Signal | Operations | Violations | Lost writes | First lost write after the window's start | First write after `promote`: first, last partition |
-|---|--:|--:|--:|--:|---|
-| SIGKILL | 296,000 | 0 | 70 | 0.74 s | 3.9 s, 5.0 s |
-| SIGSTOP | 292,000 | 0 | 32 | 0.85 s | 3.3 s, 5.0 s |
+| Signal | CPUs | Violations | Lost writes | First lost write after the window's start | First write after `promote`: first, last partition |
+|---|---|--:|--:|--:|---|
+| SIGKILL | Shared, load 160 | 0 | 70 | 0.74 s | 3.9 s, 5.0 s |
+| SIGSTOP | Shared, load 160 | 0 | 32 | 0.85 s | 3.3 s, 5.0 s |
+| SIGSTOP | Shared, load 240 | 0 | 22 | 3.6 s | 31 s, 46 s |
+| SIGSTOP | 12 of its own | 0 | 58 | 0.76 s | 2.5 s, 3.3 s |
 
-`verify` took 1.2 s for each, on four processes.
+In the last run, the lost zone made writes wait 0.03 s in the median partition, 0.61 s at 90% and 0.82 s in the last. The recorder used 0.9 cores, and `verify` took
+0.8 s for 266,000 operations. In the third, the recorder got 0.37 cores and measured waits of over 30 s without any fault, so it needs CPUs of its own.
 
 ## Limits
 
