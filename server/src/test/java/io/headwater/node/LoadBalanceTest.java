@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.headwater.cluster.model.HotKey;
+import io.headwater.cluster.model.Resource;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
@@ -12,10 +13,16 @@ import io.headwater.record.Slots;
 import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +68,67 @@ class LoadBalanceTest {
     deployment.simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(deployment.getCore("a-1").getTopology().partitions()).isEqualTo(partitions);
+  }
+
+  /**
+   * Steal time wanders between the nodes, and saturates one with over half of its leaders. A new
+   * leader reads the disk three times as often for 40 s, and a disk is slow above 1.4 times the
+   * usual load, as on machines whose data exceeds the memory.
+   */
+  @Test
+  void wanderingStealTimeAndColdCachesCauseFewMoves() {
+    startSite(MEMBER_COUNT, PARTITION_COUNT);
+    List<CoreDeployment.Host> hosts = List.copyOf(deployment.hosts.values());
+    hosts.forEach(host -> host.engine.setFileBytes(10L << 30));
+    var random = new Random(1);
+    List<Integer> leaders = listLeaders();
+    int[] coldEndSeconds = new int[PARTITION_COUNT];
+    int[] stealEndSeconds = new int[MEMBER_COUNT];
+    int moveCount = 0;
+    int maxLeaderCount = 0;
+    Set<Resource> causes = new TreeSet<>();
+
+    for (int second = 0; second < 600; second += 2) {
+      if (second % 20 == 0) {
+        stealEndSeconds[random.nextInt(3)] = second + (second % 100 == 0 ? 90 : 12);
+      }
+      double[] diskLoads = new double[MEMBER_COUNT];
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        diskLoads[leaders.get(partition)] += (second < coldEndSeconds[partition] ? 3 : 1) / 6.0;
+      }
+      for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
+        CoreDeployment.Host host = hosts.get(nodeId);
+        host.stealShare = second < stealEndSeconds[nodeId] ? 0.45 : 0.05;
+        if (second < stealEndSeconds[nodeId] && Collections.frequency(leaders, nodeId) > 3) {
+          host.partitionSchedulers.forEach(
+              scheduler -> host.process.stallScheduler(scheduler, Duration.ofMillis(500)));
+        }
+        if (diskLoads[nodeId] > 1.4) {
+          host.process.probeSlowDisk(
+              host.diskReadDelays, Duration.ofMillis(25), Duration.ofMillis(1900));
+        }
+        maxLeaderCount = Math.max(maxLeaderCount, Collections.frequency(leaders, nodeId));
+      }
+      runLoad(_ -> 400, 2);
+      List<Topology.Partition> partitions = deployment.getCore("a-1").getTopology().partitions();
+      leaders = new ArrayList<>(leaders);
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        Topology.Node leader = partitions.get(partition).leader();
+        if (leader != null && leaders.set(partition, leader.nodeId()) != leader.nodeId()) {
+          moveCount++;
+          coldEndSeconds[partition] = second + 40;
+        }
+      }
+      deployment.getStatus("a-1").nodes().stream()
+          .map(node -> node.health().slowResource())
+          .filter(Objects::nonNull)
+          .forEach(causes::add);
+    }
+
+    System.out.printf("moves=%d maxLeaders=%d causes=%s%n", moveCount, maxLeaderCount, causes);
+    assertThat(causes).containsExactly(Resource.CPU_STEAL);
+    assertThat(maxLeaderCount).isLessThanOrEqualTo(9);
+    assertThat(moveCount).isBetween(1, 20);
   }
 
   @Test

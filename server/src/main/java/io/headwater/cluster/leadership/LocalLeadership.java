@@ -306,7 +306,9 @@ public final class LocalLeadership {
         candidates.stream()
             .filter(nodeId -> directory.getHealth(nodeId).leaderWeight() > 0)
             .filter(nodeId -> directory.hasAllLinksOf(nodeId, localNodeId))
-            .filter(nodeId -> required || nodeId == preferred || isLinkFailoverDue(nodeId, voters))
+            .filter(
+                nodeId ->
+                    required || nodeId == preferred || isLinkFailoverDue(groupId, nodeId, voters))
             .toList();
     List<Integer> eligible = required && connected.isEmpty() ? candidates : connected;
     if (eligible.isEmpty()) {
@@ -360,7 +362,7 @@ public final class LocalLeadership {
         nodeId -> linkFailoverTimesNanos.putIfAbsent(nodeId, context.computeDeadline(delay)));
   }
 
-  private boolean isLinkFailoverDue(int nodeId, List<Integer> voters) {
+  private boolean isLinkFailoverDue(int groupId, int nodeId, List<Integer> voters) {
     Long failoverTimeNanos = linkFailoverTimesNanos.get(nodeId);
     if (failoverTimeNanos == null) {
       return false;
@@ -370,7 +372,8 @@ public final class LocalLeadership {
         liveVoters.stream()
             .filter(voter -> !directory.hasAllLinksOf(context.getLocalNodeId(), voter))
             .count();
-    boolean minority = 2 * connectedCount < liveVoters.size();
+    // The leader of partition 0 renews the source's lease, which ends much sooner.
+    boolean minority = groupId != 0 && 2 * connectedCount < liveVoters.size();
     return context.hasPassed(
         failoverTimeNanos + (minority ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
   }

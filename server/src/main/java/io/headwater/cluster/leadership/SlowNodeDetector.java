@@ -198,17 +198,18 @@ final class SlowNodeDetector {
     health = new NodeHealth(weight, weight < 1 ? cause : null, health.delays());
   }
 
-  /** The end of steal time is measured, so that cause needs no backoff. */
+  /** The end of steal time is measured, so it needs no backoff, but it often resumes soon. */
   private int computeHoldCount(Timing timing) {
+    boolean stolen = health.slowResource() == Resource.CPU_STEAL;
     boolean backoff =
         health.leaderWeight() + WEIGHT_STEP == failedWeight
-            && (health.slowResource() != Resource.CPU_STEAL
+            && (!stolen
                 || health.getDelay(Resource.CPU_STEAL)
                     > Threshold.selectThreshold(Resource.CPU_STEAL).minDelay() / 2);
+    int minDoublingCount = stolen && hasDecreased() && timing.equals(COSTLY_TIMING) ? 1 : 0;
+    int doublingCount = Math.max(minDoublingCount, backoff ? failureCount : 0);
     return (int)
-        Math.min(
-            Math.scalb((double) timing.stepCount(), backoff ? failureCount : 0),
-            MAX_HOLD_SAMPLE_COUNT);
+        Math.min(Math.scalb((double) timing.stepCount(), doublingCount), MAX_HOLD_SAMPLE_COUNT);
   }
 
   /** Returns whether this node's queues are long, and much longer than half of its peers'. */

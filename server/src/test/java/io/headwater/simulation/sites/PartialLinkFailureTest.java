@@ -32,20 +32,24 @@ final class PartialLinkFailureTest {
   }
 
   @Test
-  void movesLeadershipToTheOnlyConnectedNodeOnlyAfterAMinute() {
-    ScriptedSites sites = ScriptedSites.startSitesWithoutRouting(3);
-    sites.runForSeconds(3);
-    SiteNode leader = sites.findLeader(sites.siteA);
-    SiteNode follower =
-        sites.siteA.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+  void movesOnlyPartitionZeroToTheOnlyConnectedNodeWithinAMinute() {
+    ScriptedSites sites =
+        ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(3, 2, 12));
+    sites.runForSeconds(5);
+    SiteNode first = sites.siteA.findLeader(0, sites.deployment.random);
+    SiteNode second = sites.siteA.findLeader(1, sites.deployment.random);
+    assertThat(first).isNotEqualTo(second);
     sites.deployment.network.partition(
-        List.of(leader.name, follower.name),
+        List.of(first.name, second.name),
         sites.siteB.nodes.stream().map(node -> node.name).toList());
 
-    sites.runForSeconds(50);
-    assertThat(sites.findLeader(sites.siteA)).isEqualTo(leader);
+    sites.runForSeconds(8);
+    SiteNode connected = sites.findLeader(sites.siteA);
+    assertThat(connected).isNotIn(first, second);
+    sites.runForSeconds(42);
+    assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(second);
     sites.runForSeconds(20);
-    assertThat(sites.findLeader(sites.siteA)).isNotIn(leader, follower);
+    assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(connected);
     assertCurrent(sites, sites.siteB, 5);
   }
 
