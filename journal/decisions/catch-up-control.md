@@ -85,3 +85,48 @@ One partition sent 3,600 records of 3 KB per second, which is its window of 2 Mi
 In `FirstFullsyncTest`, one partition then fills over 90% of 128 Mbit/s at 150 ms, instead of 54%. On processes, `scripts/measure-first-fullsync` used 87% of 23.5 Mbit/s, a target node's share, with 150,000 keys on a busy host.
 With 400,000 keys on an idle one it used 82% of 100 Mbit/s, at 537 instead of 403 bytes per key, probably because one encoder thread then passes records to zstd.
 Both are single runs of under 25 s that include the start of the sessions, so the target of 90% is not shown.
+
+## A floor for nodes that are slow anyway
+
+In the [last runs on 15 machines](../measurements/where-the-time-goes.md), nodes stayed at the lowest rate for minutes with 1.1 to 1.7 idle cores. A catch-up ends with its slowest node,
+and that rate needs over 750 s. Among 120 machines with wandering steal time, some are always in that state.
+
+| Cause | Change |
+|---|---|
+| Above 200 ms a node always fell to an eighth of the minimum rate. Its reads stayed at 200 to 600 ms. | It keeps half. That is about 6,800 keys/s at a sink, where a full link needs 8,500. |
+| Steal time comes in bursts, so one saturated period in eight outweighed the others. | The eighth applies only if most periods of the last second were saturated, and the baseline is at most 12 ms. |
+| Any of four followers could halve a leader's rate four times a second. | A follower reports only under the same two conditions, and its reports lower the rate to half at most. |
+
+The price is paid by the clients of an overloaded node, which lose the CPU time of that half: about 0.6 cores, by estimate.
+
+Mean rates in `AdaptiveRateLimiterTest`, as shares of the link's:
+
+| Build | Steal time in three of four phases of 15 s, with 15 to 800 ms | 20 ms before the catch-up, and 80 ms at any rate |
+|---|--:|--:|
+| Before | 57% | Over 90% |
+| The higher floor | 76 to 79% | **61%** |
+| And probes at that floor | 82 to 85% | Over 90% |
+
+Wrong guess: a higher floor cannot lower the mean. A probe started only at the lowest rate, so a node with a slow baseline no longer measured it again.
+
+On processes, 3 × 1 nodes had 4 or 5 CPUs each. From the heal on, 7 to 14 busy loops ran on the CPUs of the source and of one sink, for 3 to 9 s with pauses of up to 2 s.
+Old and new alternated, and the new build had the higher floor but not its probes. The host withheld up to three cores.
+
+| Scenario | Build | Catch-up, s | Write p99, ms |
+|---|---|---|---|
+| `uniform`, overflow, 12,000 writes/s, cut of 35 s, busy loops | Before | 57.2, 51.0, 50.9 | 381, 477, 103 |
+| | After | 50.4, 35.3, 52.2 | 436, 216, 297 |
+| `sparse`, 7,500 writes/s, cut of 60 s, no loops | Before | 13.1, 13.3, 10.2 | 40, 54, 17 |
+| | After | 13.7, 10.7, 10.6 | 47, 22, 21 |
+
+**These runs show no clear gain.** Reads mostly stayed below 200 ms, where the old probes already worked, and the floor reaches its full value only after 20 s.
+
+## Changes of leader
+
+The sink's coverage is replicated, so a new leader at either site repeats only the packets in flight and the listing of the unfinished slot groups. In `FullsyncLeaderChangeTest`,
+a change at the source costs at most 1.1 s of the link, and one at the sink 1.7 s, the protocol's usual overhead included. Nothing was changed.
+
+## CPU time per repaired key
+
+A source with two sinks and 45% of a target node's link share spent 0.4 cores on background reads and 0.3 on encoding, in a profile of 10 s. Of its whole CPU time, retained records took 5.8%,
+current ones 4.6%, listings 4.7% and deltas 1.8%. The second sink already gets cached deltas, so sharing the listing too would save under a tenth of the repair's cost. It was not built.

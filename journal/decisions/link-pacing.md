@@ -156,3 +156,16 @@ Cells are the slowest live write in 12 seeds, and the p99 delay of `saturatedRev
 | With a queue, keep at most 1.15 times the sample's result | Over 1,000 | 559 to 795 | 1 |
 | End the fast growth at an eighth of the target instead of a quarter | 910 | 555 to 691 | 1 |
 | **The last two together** | 860 | 539 to 683 | 1 |
+
+## The target's 80 connections
+
+`lastOf40NodesTakeTheWholeLink` has 40 senders and two sinks on 941 Mbit/s, with one seed, and then stops senders abruptly. No rule had to change.
+
+| Sending nodes | Utilization in the first 2 s after the change | In the next 6 s | Fairness | Delay p99, ms |
+|--:|--:|--:|--:|--:|
+| 40 | | 0.995 | 0.93 | 329 |
+| 10 | 0.72 | 0.991 | 0.96 | 329 |
+| 2 | 0.86 | 0.990 | 0.96 | 254 |
+
+The simulation has no TCP. A connection's share needs about 0.45 MB in flight, and Linux grows a send buffer to 4 MB by default, which allows about 20 MB/s at 150 ms.
+So one node alone cannot fill the link, but its CPUs limit it earlier.

@@ -60,7 +60,7 @@ Both are invalid. No answer was wrong, and once the load had stopped, every key 
    One node lost its leaders to a network delay of 45 ms a minute after the heal. Another stayed at 0 for 30 minutes, until the load ended.
 2. **In each run, the slower sink had 28 to 32 of its 32 leaders on one node at the end.** In `default` that lasted three minutes, after about 300 changes of leader, although three other nodes had a weight of 1.
    **This is not diagnosed.** Suspects: nodes that refuse leadership while they have an apply backlog, and the balancer's reaction to request rates that fall on an overloaded node.
-3. After the heal, `default` spent 0.4 to 0.7 cores of every source node on `rocksdb:low` compactions for the whole catch-up; `overflow` did not. The discarded queue of 7 GB is the likely cause.
+3. After the heal, `default` spent 0.4 to 0.7 cores of every source node on `rocksdb:low` compactions for the whole catch-up; `overflow` did not. The [likely cause](../decisions/snapshot-and-dropped-queue.md) is a snapshot that kept the discarded queue.
 4. Cache misses remain the largest cost of a leader, and ZGC takes 0.3 to 0.6 cores of a heap of 1 GiB.
 
 Steal time is the trigger, but not the limit: the source had 7.5 of 8 cores per node during the catch-up, and used 4.2. So the order of work is leader placement, then the queue's removal, then CPU per miss.
