@@ -29,7 +29,7 @@ metadata group holds members, placement and the site's epoch, and is off the dat
 replica moves, partition leaders execute them, and each node restarts from its own copy of it.
 
 **Leaders.** Every node probes its threads, its disk and its round trips, and lowers its *weight* while they are much slower than its peers'.
-Heartbeats carry the weights and each partition's request rate. From them the metadata leader assigns leaders, so that no node exceeds 1.15 times the mean load per weight.
+Heartbeats carry the weights and each partition's request rate. From them the metadata leader assigns leaders, so that no node exceeds 1.15 times its replica set's mean load per weight.
 Assignments are not stored, and a partition returns to its first replica when the balance allows.
 
 **Log retention.** The shared log holds 512 MiB. Older entries that some replica lacks move to an archive on every
@@ -141,7 +141,7 @@ Heartbeats detect a handshake that the change dropped. A source leader stores it
 before it transfers leadership, so its successor reports a current lag.
 
 Each node batches the packets of all its partitions into frames and sends them to one node of the
-other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s hands over to a replica that has it.
+other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s hands over to a replica that has it, or 60 s later if most replicas lack it and the partition is not 0.
 
 When an acknowledgement is 200 ms overdue, the node probes the paths through each other site. At 450 ms it takes one that has answered since, and its sessions resume there.
 A source's sinks that share a first hop share its bytes: a statement that has just crossed the connection becomes a reference.
@@ -344,10 +344,11 @@ promotion is reported apart from it.
 
 ## Weights of slow nodes
 
-A severe delay sets the weight to 0 after 8 s. Others lower it only while the node's own load does not explain them, and shed at most a quarter of a replica set's weight, or one node's.
-They take 8 s too, but 20 s under load with more data than `node.memory`, because a new leader then reads the disk.
+A severe delay lowers the weight after 8 s, and to 0 if it persists for 8 s more. Others lower it in steps, only while the node's own load does not explain them; steal time counts only with queues.
+Under load with more data than `node.memory`, a new leader reads the disk, so the confirmation takes 14 s and a step 20 s.
 
-The weight rises by 0.25 after every 10 s without such a delay; with more data than memory, after 3 minutes and then every minute. Each rise that must be undone doubles the wait, up to 12 minutes.
+The weight rises by 0.25 after every 10 s without such a delay, or 20 s with more data than memory, where the first rise after steal time takes 40 s. Each rise that must be undone doubles the wait for that weight, up to 6 minutes.
+[The leader plan](leader-placement.md) bounds what the peers receive.
 
 ## Rebooted nodes
 

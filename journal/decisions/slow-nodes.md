@@ -1,5 +1,7 @@
 # A slow node gives up its leaders
 
+[Leader placement](leader-placement.md) has since replaced the limits and timings below.
+
 ## Problem
 
 A node with slow reads or stolen CPUs kept its leaders, set the site's p99, and logged nothing. On rented machines of 8 cores, one node lost 3.5 to 4 cores

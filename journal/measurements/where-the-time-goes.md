@@ -59,7 +59,7 @@ Both are invalid. No answer was wrong, and once the load had stopped, every key 
    A severe delay of 8 s sets a node's weight to 0, the hold time then doubles up to 12 minutes, and severe delays are exempt from the bound on what a replica set may shed.
    One node lost its leaders to a network delay of 45 ms a minute after the heal. Another stayed at 0 for 30 minutes, until the load ended.
 2. **In each run, the slower sink had 28 to 32 of its 32 leaders on one node at the end.** In `default` that lasted three minutes, after about 300 changes of leader, although three other nodes had a weight of 1.
-   **This is not diagnosed.** Suspects: nodes that refuse leadership while they have an apply backlog, and the balancer's reaction to request rates that fall on an overloaded node.
+   The plan [took nodes with an apply backlog for lost](../decisions/leader-placement.md).
 3. After the heal, `default` spent 0.4 to 0.7 cores of every source node on `rocksdb:low` compactions for the whole catch-up; `overflow` did not. The [likely cause](../decisions/snapshot-and-dropped-queue.md) is a snapshot that kept the discarded queue.
 4. Cache misses remain the largest cost of a leader, and ZGC takes 0.3 to 0.6 cores of a heap of 1 GiB.
 
