@@ -1,9 +1,12 @@
 package io.headwater.cli.system;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.headwater.cluster.model.Json;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -16,12 +19,12 @@ import java.util.stream.Stream;
 
 /**
  * A ZIP file of data that one release wrote: the data directory of each node under the node's name,
- * {@code backup/}, and {@code expected.json}, which is the result of {@link #readData}.
+ * {@code backup/}, and {@code expected.json}, which is the result of {@link #readData}. From 0.4.0
+ * on, it also has the nodes' {@code markers/}, and the lost writes in {@code lost.json}.
  */
 final class Fixture implements AutoCloseable {
   static final Path DIRECTORY = Path.of("src/test/fixtures");
   static final String SINK = "site-b";
-  static final String LOST_KEY = "lost";
 
   /** Expires soon after the fixture is created, so it is not part of the expected data. */
   static final String EXPIRED_KEY = "expired";
@@ -63,13 +66,40 @@ final class Fixture implements AutoCloseable {
     return data;
   }
 
-  Map<String, List<String>> readExpectedData() throws IOException {
-    return Json.MAPPER.readValue(
-        Files.readAllBytes(archive.getPath("expected.json")), new TypeReference<>() {});
+  /** Returns whether a release before 0.4.0 wrote this fixture. */
+  boolean needsMigration() {
+    return Files.notExists(archive.getPath("lost.json"));
   }
 
-  void writeExpectedData(Map<String, List<String>> data) throws IOException {
-    Files.write(archive.getPath("expected.json"), Json.encodeValue(data));
+  Map<String, List<String>> readExpectedData() throws IOException {
+    return readJson("expected.json");
+  }
+
+  /** Returns the keys that the source lists as lost writes, in the form of {@link #readData}. */
+  Map<String, List<String>> readLostData() throws IOException {
+    return needsMigration()
+        ? Map.of("lost", List.of("string", "-1", "value"))
+        : readJson("lost.json");
+  }
+
+  private Map<String, List<String>> readJson(String name) throws IOException {
+    return Json.MAPPER.readValue(
+        Files.readAllBytes(archive.getPath(name)), new TypeReference<>() {});
+  }
+
+  void writeData(Map<String, List<String>> expectedData, Map<String, List<String>> lostData)
+      throws IOException {
+    Files.write(archive.getPath("expected.json"), Json.encodeValue(expectedData));
+    Files.write(archive.getPath("lost.json"), Json.encodeValue(lostData));
+  }
+
+  /** Adds the data directory and the markers of {@code node}, which must have stopped. */
+  void addNode(LocalNode node) throws IOException {
+    addDirectory(node.name(), node.getDataDirectory());
+    copyMarkers(
+        node,
+        node.getConfigFile().getParent(),
+        Files.createDirectories(archive.getPath("markers")));
   }
 
   void addDirectory(String name, Path directory) throws IOException {
@@ -86,6 +116,9 @@ final class Fixture implements AutoCloseable {
     for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
       Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
       extractDirectory(node.name(), node.getDataDirectory());
+      if (!needsMigration()) {
+        copyMarkers(node, archive.getPath("markers"), node.getConfigFile().getParent());
+      }
     }
   }
 
@@ -101,6 +134,15 @@ final class Fixture implements AutoCloseable {
   @Override
   public void close() throws IOException {
     archive.close();
+  }
+
+  private static void copyMarkers(LocalNode node, Path source, Path target) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(source, node.site() + "." + node.name() + ".*")) {
+      for (Path file : files) {
+        Files.copy(file, target.resolve(file.getFileName().toString()), REPLACE_EXISTING);
+      }
+    }
   }
 
   /** Omits RocksDB's diagnostic logs, which describe the machine. */

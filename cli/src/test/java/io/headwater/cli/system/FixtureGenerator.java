@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -34,7 +36,16 @@ class FixtureGenerator {
           "ZADD zset #.5 member:# -inf lowest -# shared",
           "SET deleted:# value",
           "DEL deleted:#",
-          "DEL initial:#");
+          "DEL initial:#",
+          "HSET paged:hash element-of-a-paged-collection:#00 changed added:# value",
+          "SADD paged:set added:#",
+          "ZINCRBY paged:zset 1000.5 element-of-a-paged-collection:#00",
+          "ZREM paged:zset element-of-a-paged-collection:#01",
+          "LPUSH paged:list added:#",
+          "RPOP paged:list 100");
+
+  /** With 2,500 elements, each type exceeds the 64 KiB of a packed collection. */
+  private static final int PAGED_ELEMENT_COUNT = 2500;
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
 
@@ -47,11 +58,16 @@ class FixtureGenerator {
     Fixture.startSites(deployment, 2);
     runCommand("SET patched " + "0123456789".repeat(300));
     runCommand("SET large " + "0123456789".repeat(20_000));
+    createPagedCollection("HSET paged:hash", "element-of-a-paged-collection:# value#");
+    createPagedCollection("SADD paged:set", "element-of-a-paged-collection:#");
+    createPagedCollection("ZADD paged:zset", "# element-of-a-paged-collection:#");
+    createPagedCollection("RPUSH paged:list", "element-of-a-paged-collection:#");
+    runCommand("PEXPIREAT paged:set 4200000000000");
     for (int round = 1; round <= 4; round++) {
       runCommand("SET initial:" + round + " value");
     }
     writeRound(1);
-    failOverAndBack();
+    Map<String, List<String>> lostData = failOverAndBack();
     writeRound(2);
     // A purge shows that the sink's position is durable, so a restart keeps the queue.
     awaitCondition()
@@ -71,19 +87,22 @@ class FixtureGenerator {
     deployment.runOnSite("kill", SINK);
 
     try (var fixture = new Fixture(file)) {
-      fixture.writeExpectedData(expectedData);
+      fixture.writeData(expectedData, lostData);
       fixture.addDirectory("backup", backupDirectory);
       for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
-        fixture.addDirectory(node.name(), node.getDataDirectory());
+        fixture.addNode(node);
       }
     }
   }
 
-  /** Leaves a history of three epochs, and a lost write at the source. */
-  private void failOverAndBack() throws IOException {
+  /** Leaves a history of three epochs, and lost writes at the source, which it returns. */
+  private Map<String, List<String>> failOverAndBack() throws IOException {
     deployment.runAdmin(SOURCE, "verify").assertSuccess();
     deployment.runLocal("link", "cut", "--reset");
-    runCommand("SET " + Fixture.LOST_KEY + " value");
+    runCommand("SET lost:string value");
+    createPagedCollection("RPUSH lost:list", "element-of-a-paged-collection:#");
+    Map<String, List<String>> lostData = Fixture.readData(deployment.getClient(SOURCE));
+    lostData.keySet().removeIf(key -> !key.startsWith("lost:"));
     deployment.runAdmin(SINK, "promote", "--yes").assertSuccess();
     deployment.runLocal("link", "heal");
     awaitCondition()
@@ -91,6 +110,16 @@ class FixtureGenerator {
             () -> deployment.runAdmin(SINK, "switchover", "--to", SOURCE, "--yes"),
             result -> !result.errors().contains("to be streaming"))
         .assertSuccess();
+    return lostData;
+  }
+
+  /** In {@code elementTemplate}, {@code #} is the index of the element. */
+  private void createPagedCollection(String commandPrefix, String elementTemplate)
+      throws IOException {
+    runCommand(
+        IntStream.range(0, PAGED_ELEMENT_COUNT)
+            .mapToObj(index -> elementTemplate.replace("#", Integer.toString(index)))
+            .collect(Collectors.joining(" ", commandPrefix + " ", "")));
   }
 
   private void writeRound(int round) throws IOException {

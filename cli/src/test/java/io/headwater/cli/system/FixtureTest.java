@@ -45,7 +45,7 @@ class FixtureTest {
     assertThat(deployment.getSiteStatus(SOURCE).required("epoch").asInt()).isEqualTo(3);
     assertThat(deployment.getSiteStatus(SOURCE).required("tombstone_bytes").asLong()).isPositive();
     assertThat(runAdmin(SOURCE, "lost-writes list").findValuesAsText("key"))
-        .containsExactly(Fixture.LOST_KEY);
+        .containsExactlyInAnyOrderElementsOf(fixture.readLostData().keySet());
     JsonNode sinkStatus = deployment.getSinkStatus(SINK);
     assertThat(sinkStatus.required("pending_writes").asLong()).isPositive();
 
@@ -70,8 +70,15 @@ class FixtureTest {
     CommandResult applied =
         deployment.runAdmin(
             SOURCE, "lost-writes", "apply", "--yes", "--overwrite", "--json", epochOption);
-    assertThat(applied.parseJson().required("pre_upgrade_count").asInt()).isOne();
-    assertThat(applied.errors()).contains("1 applied keys were lost before an upgrade");
+    if (fixture.needsMigration()) {
+      assertThat(applied.parseJson().required("pre_upgrade_count").asInt()).isOne();
+      assertThat(applied.errors()).contains("1 applied keys were lost before an upgrade");
+    } else {
+      assertThat(applied.parseJson().required("pre_upgrade_count").asInt()).isZero();
+    }
+    expectedData.putAll(fixture.readLostData());
+    awaitData(SOURCE, expectedData);
+    awaitData(SINK, expectedData);
   }
 
   /** Bug 360. The source is lost before the upgraded sink has had any contact with it. */
