@@ -260,7 +260,8 @@ final class CandidacyDriver {
     private CompletableFuture<?> forkPartitions(
         PromotionQuorum quorum, Kind kind, List<Integer> partitions) {
       PromotionRequest request = quorum.createRequest(epoch, kind);
-      CompletableFuture<String> cause = CompletableFuture.completedFuture("");
+      CompletableFuture<Optional<WaitCause>> cause =
+          CompletableFuture.completedFuture(Optional.empty());
       for (int partition : partitions) {
         var fork = new ForkRequest(request, quorum.getAnswers(partition));
         cause =
@@ -268,18 +269,47 @@ final class CandidacyDriver {
                 context.calls().callLeaders(FORK_EPOCH, fork, List.of(partition), FORK_TIMEOUT),
                 (previous, results) -> {
                   ForkProgress progress = results.values().get(partition);
-                  if (!previous.isEmpty() || (progress != null && progress.forked())) {
+                  if (progress == null) {
+                    return previous.or(
+                        () ->
+                            Optional.of(
+                                new WaitCause(
+                                    Objects.requireNonNull(results.errors().get(partition)),
+                                    null)));
+                  }
+                  if (progress.forked()) {
                     return previous;
                   }
-                  return progress == null
-                      ? Objects.requireNonNull(results.errors().get(partition))
-                      : "partition %d: %s".formatted(partition, progress.cause());
+                  return findRollback(partition, fork.answers())
+                      .or(() -> previous)
+                      .or(
+                          () ->
+                              Optional.of(
+                                  new WaitCause(
+                                      "partition %d: %s".formatted(partition, progress.cause()),
+                                      null)));
                 });
       }
       return cause.thenCompose(this::awaitFork);
     }
 
-    private CompletableFuture<?> awaitFork(String cause) {
+    /**
+     * A site that follows this epoch sends no copy. If {@code partition} has not forked after such
+     * an answer, it never will.
+     */
+    private Optional<WaitCause> findRollback(int partition, Map<String, PartitionAnswer> answers) {
+      return answers.entrySet().stream()
+          .filter(answer -> answer.getValue().history().getLastEpoch() == epoch)
+          .findFirst()
+          .map(
+              answer ->
+                  new WaitCause(
+                      "in partition %d, %s already follows this promotion, so %s has returned to older disks. Promote that sink, or repeat `promote` here"
+                          .formatted(partition, answer.getKey(), context.getSiteName()),
+                      WaitCause.Command.PROMOTE));
+    }
+
+    private CompletableFuture<?> awaitFork(Optional<WaitCause> cause) {
       return context
           .control()
           .pollUntil(
@@ -293,8 +323,7 @@ final class CandidacyDriver {
                       current ->
                           unforked.isEmpty()
                               ? current.becomeSource()
-                              : current.withWaitCause(
-                                  cause.isEmpty() ? null : new WaitCause(cause, null))));
+                              : current.withWaitCause(cause.orElse(null))));
     }
 
     private CompletableFuture<List<Integer>> listUnforkedPartitions() {

@@ -2,6 +2,7 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.WaitCause;
 import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.simulation.SimulatedBottleneck;
 import io.headwater.simulation.sites.ClientOperation.Kind;
@@ -54,6 +55,30 @@ final class SlowDonorTest {
       unwrittenKeys.removeIf(key -> tryUpdateCopiedKey(sites, key));
     }
     assertThat(unwrittenKeys).isEmpty();
+  }
+
+  @Test
+  void candidateOnDisksFromBeforeItsForkAsksForAnotherPromotion() {
+    var sites = ScriptedSites.startSites(1);
+    sites.isolateSite(sites.siteB);
+    sites.replicateWrite(sites.siteA, sites.getKey(0), sites.siteC);
+    sites.connectOnly(sites.siteB, sites.siteC);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    var _ = sites.deployment.operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(10);
+    SiteDisks candidateDisks = SiteDisks.copyDisks(sites.siteB);
+    sites.deliverAllMessages();
+    sites.replicateWrite(sites.siteB, sites.getKey(0), sites.siteC);
+
+    candidateDisks.rollBack(sites.deployment);
+    sites.siteB.nodes.forEach(SiteNode::startProcess);
+    sites.runForSeconds(10);
+
+    WaitCause waitCause = sites.getStatus(sites.siteB).waiting();
+    assertThat(waitCause.requiredCommand())
+        .as(waitCause.cause())
+        .isEqualTo(WaitCause.Command.PROMOTE);
+    sites.checkConvergence();
   }
 
   @Test
