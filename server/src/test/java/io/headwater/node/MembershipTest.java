@@ -54,20 +54,6 @@ class MembershipTest {
   }
 
   @Test
-  void movesEndAlthoughTheMetadataLeaderTakesNoReportOfThem() {
-    deployment = new CoreDeployment(1, List.of("a"), 3, 6);
-    deployment.networkDecorator =
-        network -> new UnknownProcedureNetwork(network, "report_completed_moves");
-    INITIAL_NODES.forEach(deployment::wipeNode);
-    deployment.createSource("a-1");
-    deployment.waitUntilReady();
-
-    addNodes("a-1", "a-4", "a-5", "a-6");
-
-    assertThat(awaitSettled("a-1").nodes()).extracting(NodeEntry::replicaCount).containsOnly(3);
-  }
-
-  @Test
   void otherSitesReachSiteWhoseNodesWereAllReplaced() {
     deployment = CoreDeployment.startThreeSites(2);
     var writes = new BackgroundWrites(deployment, "a");

@@ -56,9 +56,6 @@ public final class MoveExecutor {
   private boolean reporting;
   private long nextReportNanos;
 
-  /** Whether the last report failed, as it does at a metadata leader of release 0.3.0. */
-  private boolean reportFailed;
-
   public MoveExecutor(
       ControlContext context,
       MetadataGroup metadata,
@@ -131,9 +128,11 @@ public final class MoveExecutor {
     }
   }
 
-  /** Returns {@code document} without the completed moves, if this node has to end them. */
+  /**
+   * Returns {@code document} without the completed moves, if this node leads the metadata group.
+   */
   public SiteMetadata computeDocument(SiteMetadata document) {
-    if (!metadata.isLeader() && !reportFailed) {
+    if (!metadata.isLeader()) {
       return document;
     }
     SiteLayout layout = document.layout();
@@ -160,9 +159,8 @@ public final class MoveExecutor {
                 List.of(SiteLayout.METADATA_GROUP_ID),
                 REPORT_TIMEOUT)
             .thenAccept(
-                results -> {
+                _ -> {
                   reporting = false;
-                  reportFailed = !results.errors().isEmpty();
                   nextReportNanos = context.computeDeadline(REPORT_PERIOD);
                 });
   }
