@@ -141,7 +141,7 @@ Heartbeats detect a handshake that the change dropped. A source leader stores it
 before it transfers leadership, so its successor reports a current lag.
 
 Each node batches the packets of all its partitions into frames and sends them to one node of the
-other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s hands over to a replica that has it, or 60 s later if most replicas lack it and the partition is not 0.
+other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s (up to 4.75 s at 40 nodes, which dial in turn) hands over to a replica that has it, or 60 s later if most replicas lack it and the partition is not 0.
 
 When an acknowledgement is 200 ms overdue, the node probes the paths through each other site. At 450 ms it takes one that has answered since, and its sessions resume there.
 A source's sinks that share a first hop share its bytes: a statement that has just crossed the connection becomes a reference.
@@ -492,7 +492,7 @@ writes a whole pipeline before it reads must keep the pipeline's replies below 6
 
 ## Memory, open files and compactions
 
-The node's total budget, at least `128MiB`. A third is the Java heap. Storage gets what remains after a sixteenth for network buffers and 320 MiB for the JVM, and at least 32 MiB. **Under load a node needs 512 MiB plus 1 MiB per replica**, so `768MiB` with 256 replicas; it can exceed a smaller budget. Every node must be able to apply the largest writes, so the heap may always grow to 640 MiB, plus 64 MiB per other node of the site and 32 MiB per other site. Storage yields that much, down to 300 MiB. Such writes can take a smaller node to about 1.3 GiB in a site of three, so allow it 1.5 GiB in a container limit.
+The node's total budget, at least `128MiB`. A third is the Java heap. Storage gets what remains after a sixteenth for network buffers and 320 MiB for the JVM, and at least 32 MiB. **Under load a node needs 512 MiB plus 1 MiB per replica**, so `768MiB` with 256 replicas; it can exceed a smaller budget. Every node must be able to apply the largest writes, so the heap may always grow to 640 MiB, plus 64 MiB per other node of the site (at most twice the replication factor, less one) and 32 MiB per other site. Storage yields that much, down to 300 MiB. Such writes can take a smaller node to about 1.3 GiB in a site of three, so allow it 1.5 GiB in a container limit.
 
 A node divides its limit on open files (`ulimit -n`), which must be at least 512. The store gets half of it up to 5,120, or a quarter if that is more, and the JVM and
 the log 160. The rest is for connections, and each port closes those beyond its share.

@@ -20,6 +20,7 @@ final class LargeSiteTest {
   private static final Pattern MEMBER_NAME = Pattern.compile("\nname = \"[a-z]-(\\d+)\"");
 
   private CoreDeployment deployment;
+  private int replicationFactor = 5;
 
   @Test
   void fortyNodesKeepEvenLeadersThroughACutLostZonesAndAPromotion() {
@@ -63,21 +64,22 @@ final class LargeSiteTest {
   }
 
   @Test
-  void twoHundredNodesAreBalancedAndSurviveALostZone() {
+  void twoHundredNodesAreBalancedAndSendLittleWhileIdle() {
+    // Five replicas would need 2.7 GB of heap, and add no work that depends on the site's size.
+    replicationFactor = 1;
     startSites(List.of("a"), 200, 1024);
     assertThat(listReports("a-200"))
         .hasSize(200)
-        .allMatch(report -> report.replicaCount() <= 26 && report.leaderCount() <= 6);
+        .extracting(SiteStatus.NodeReport::leaderCount)
+        .containsOnly(5, 6);
 
-    // A node exchanges two heartbeats per second with each other node, and acknowledges them.
-    Traffic idle = measureTrafficPerSecond("a", 1);
-    assertThat(idle.messageCount() / 200).isLessThan(1200);
-    assertThat(idle.byteCount() / 200).isLessThan(100_000);
+    Traffic idle = measureTrafficPerSecond("a", 2);
 
-    powerOffNodes("a", 1, 40);
-    runForSeconds(3);
-    assertThat(deployment.getStatus("a-200").acceptingWrites()).isTrue();
-    assertThat(listReports("a-200")).hasSize(160).allMatch(report -> report.leaderCount() <= 8);
+    // A node sends two heartbeats and two acknowledgements per second to each other node.
+    assertThat(idle.messageCount() / 200).isPositive().isLessThan(5 * 199);
+    assertThat(idle.byteCount() / 200).isLessThan(80_000);
+    deployment.writeKey("a-200", "key");
+    assertThat(deployment.hasKey("a-100", "key")).isTrue();
   }
 
   @Test
@@ -150,7 +152,9 @@ final class LargeSiteTest {
             partitionCount,
             text ->
                 MEMBER_NAME
-                    .matcher(text)
+                    .matcher(
+                        text.replace(
+                            "[cluster]", "[cluster]\nreplication_factor = " + replicationFactor))
                     .replaceAll(
                         name ->
                             "$0\nzone = \"z%d\""
