@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A fullsync of one partition between two sites of three nodes, in virtual time. */
 class FullsyncLeaderChangeTest {
@@ -29,8 +29,8 @@ class FullsyncLeaderChangeTest {
       new SimulatedBottleneck(deployment.simulator, LINK_BYTES_PER_SECOND);
 
   @ParameterizedTest
-  @ValueSource(strings = {"a", "b"})
-  void leaderChangesKeepTheRepairedKeys(String site) {
+  @CsvSource({"a, 1.5", "b, 2"})
+  void leaderChangesKeepTheRepairedKeys(String site, double maxSecondsPerChange) {
     writeKeysInACut();
     long initialBytes = link.getTransferredBytes();
 
@@ -42,9 +42,10 @@ class FullsyncLeaderChangeTest {
     }
     deployment.waitUntilStreaming("a-1");
 
-    // Only packets in flight are sent again. Starting over would waste 4 s per change.
+    // Only packets in flight are sent again. Resending the repaired keys wastes 3.6 s per change.
     double excessBytes = link.getTransferredBytes() - initialBytes - KEY_COUNT * VALUE_BYTES;
-    assertThat(excessBytes / LINK_BYTES_PER_SECOND / TRANSFER_COUNT).isBetween(0.0, 2.0);
+    assertThat(excessBytes / LINK_BYTES_PER_SECOND / TRANSFER_COUNT)
+        .isBetween(0.0, maxSecondsPerChange);
   }
 
   private void writeKeysInACut() {

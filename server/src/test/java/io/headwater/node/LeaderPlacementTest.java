@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five nodes with 32 partitions are one of the eight replica sets of 40 nodes with 256. */
 class LeaderPlacementTest {
@@ -42,15 +42,15 @@ class LeaderPlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {1, 1.4})
-  void wanderingStealTimeOverloadsNoOtherNode(double costFactor) {
+  @CsvSource({"1, 70", "1.4, 38"})
+  void wanderingStealTimeOverloadsNoOtherNode(double costFactor, int maxMoveCount) {
     site = new LoadedSite(5, 32);
     site.costFactor = costFactor;
 
     runWanderingSteal(900);
 
     assertThat(site.getMaxLeaderCount()).isLessThanOrEqualTo(8);
-    assertThat(site.getMoveCount()).isBetween(1, 90);
+    assertThat(site.getMoveCount()).isBetween(1, maxMoveCount);
   }
 
   @Test

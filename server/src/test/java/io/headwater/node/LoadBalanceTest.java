@@ -27,6 +27,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadBalanceTest {
@@ -71,12 +72,13 @@ class LoadBalanceTest {
   }
 
   /**
-   * Steal time wanders between the nodes, and saturates one with over half of its leaders. A new
-   * leader reads the disk three times as often for 40 s, and a disk is slow above 1.4 times the
-   * usual load, as on machines whose data exceeds the memory.
+   * Steal time wanders between the nodes, and saturates one that has at least {@code
+   * saturatingLeaderCount} leaders. A new leader reads the disk three times as often for 40 s, and
+   * a disk is slow above 1.4 times the usual load, as on machines whose data exceeds the memory.
    */
-  @Test
-  void wanderingStealTimeAndColdCachesCauseFewMoves() {
+  @ParameterizedTest
+  @CsvSource({"0, 25", "4, 20"})
+  void wanderingStealTimeAndColdCachesCauseFewMoves(int saturatingLeaderCount, int maxMoveCount) {
     startSite(MEMBER_COUNT, PARTITION_COUNT);
     List<CoreDeployment.Host> hosts = List.copyOf(deployment.hosts.values());
     hosts.forEach(host -> host.engine.setFileBytes(10L << 30));
@@ -99,7 +101,8 @@ class LoadBalanceTest {
       for (int nodeId = 0; nodeId < MEMBER_COUNT; nodeId++) {
         CoreDeployment.Host host = hosts.get(nodeId);
         host.stealShare = second < stealEndSeconds[nodeId] ? 0.45 : 0.05;
-        if (second < stealEndSeconds[nodeId] && Collections.frequency(leaders, nodeId) > 3) {
+        if (second < stealEndSeconds[nodeId]
+            && Collections.frequency(leaders, nodeId) >= saturatingLeaderCount) {
           host.partitionSchedulers.forEach(
               scheduler -> host.process.stallScheduler(scheduler, Duration.ofMillis(500)));
         }
@@ -127,8 +130,8 @@ class LoadBalanceTest {
 
     System.out.printf("moves=%d maxLeaders=%d causes=%s%n", moveCount, maxLeaderCount, causes);
     assertThat(causes).containsExactly(Resource.CPU_STEAL);
-    assertThat(maxLeaderCount).isLessThanOrEqualTo(9);
-    assertThat(moveCount).isBetween(1, 20);
+    assertThat(maxLeaderCount).isLessThanOrEqualTo(8);
+    assertThat(moveCount).isBetween(1, maxMoveCount);
   }
 
   @Test

@@ -177,7 +177,6 @@ final class LoadedSite {
     for (int partition = 0; partition < leaders.length; partition++) {
       Topology.Node leader = partitions.get(partition).leader();
       if (leader != null && leader.nodeId() != leaders[partition]) {
-
         leaders[partition] = leader.nodeId();
         coldEndSteps[partition] = stepCount + COLD_SECONDS * STEPS_PER_SECOND;
         moveCount++;

@@ -83,8 +83,11 @@ class SlowNodeTest {
     deployment.simulator.runFor(Duration.ofSeconds(35));
 
     List<SiteStatus.Node> nodes = deployment.getStatus("a-1").nodes();
+    // The two others take at most 1.25 times their share of 4, which leaves 10 of 20 leaders.
     assertThat(nodes.subList(0, 3))
-        .allMatch(node -> node.state() == NodeState.DEGRADED && node.report().leaderCount() <= 4);
+        .allMatch(node -> node.state() == NodeState.DEGRADED)
+        .map(node -> node.report().leaderCount())
+        .containsExactlyInAnyOrder(3, 3, 4);
     assertThat(nodes.subList(3, 5))
         .allMatch(node -> node.state() == NodeState.UP && node.report().leaderCount() == 5);
   }

@@ -138,17 +138,30 @@ class AdaptiveRateLimiterTest {
     assertThat(limiter.isOverloaded()).isFalse();
   }
 
-  @Test
-  void firstDecreaseHalvesTheUsedRateAndNotTheLimit() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstDecreaseHalvesTheUsedRateAndNotTheLimit(boolean lastingSaturation) {
     runSeconds(60, 2, false);
-    saturated = true;
+    saturated = lastingSaturation;
     for (int period = 0; period < 100; period++) {
       runPeriod(2, 4_000_000);
     }
 
+    saturated = true;
     runPeriod(20, 4_000_000);
 
     assertThat(limiter.getBytesPerSecond()).isCloseTo(20_000_000, withinPercentage(1));
+    assertThat(limiter.isOverloaded()).isEqualTo(lastingSaturation);
+  }
+
+  @Test
+  void reportsAnOverloadWithinASecondOfItsStart() {
+    runSeconds(60, 2, false);
+    runSeconds(30, 2, true);
+
+    saturated = true;
+    runSeconds(1, 20, true);
+
     assertThat(limiter.isOverloaded()).isTrue();
   }
 
@@ -237,10 +250,11 @@ class AdaptiveRateLimiterTest {
   @Test
   void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
     runSeconds(60, 0, false);
-    for (int period = 0; period < 300; period++) {
-      limiter.yieldToFollower();
-      runPeriod(0, limiter.getBytesPerSecond() / 10);
-    }
+    runPeriodsWithOverloadedFollower(20);
+    assertThat(limiter.getBytesPerSecond())
+        .isBetween(LIMITS.minBytesPerSecond() / 8, LIMITS.minBytesPerSecond() / 2);
+    // The floor reaches its full value after the slow start.
+    runPeriodsWithOverloadedFollower(280);
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 2);
     assertThat(limiter.isOverloaded()).isFalse();
 
@@ -271,6 +285,13 @@ class AdaptiveRateLimiterTest {
       byteCount += rate / 10;
     }
     return (double) byteCount / seconds;
+  }
+
+  private void runPeriodsWithOverloadedFollower(int periodCount) {
+    for (int period = 0; period < periodCount; period++) {
+      limiter.yieldToFollower();
+      runPeriod(0, limiter.getBytesPerSecond() / 10);
+    }
   }
 
   private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {

@@ -31,6 +31,24 @@ final class PartialLinkFailureTest {
     sites.checkConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesAnotherPartitionAsFastAsPartitionZeroIfMostNodesAreConnected(boolean atSource) {
+    ScriptedSites sites =
+        ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(3, 2, 12));
+    Site site = atSource ? sites.siteA : sites.siteB;
+    Site remoteSite = atSource ? sites.siteB : sites.siteA;
+    sites.runForSeconds(5);
+    SiteNode leader = site.findLeader(1, sites.deployment.random);
+    sites.deployment.network.partition(
+        List.of(leader.name), remoteSite.nodes.stream().map(node -> node.name).toList());
+
+    sites.runForSeconds(8);
+
+    assertThat(site.findLeader(1, sites.deployment.random)).isNotNull().isNotEqualTo(leader);
+    assertCurrent(sites, sites.siteB, 5);
+  }
+
   @Test
   void movesOnlyPartitionZeroToTheOnlyConnectedNodeWithinAMinute() {
     ScriptedSites sites =
