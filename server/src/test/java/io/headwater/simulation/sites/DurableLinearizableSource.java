@@ -128,7 +128,10 @@ final class DurableLinearizableSource {
         return;
       }
       KeyHistory.State next = states.get(index + 1);
-      if (Arrays.equals(next.write.record, written) && state.write.equals(next.write.parent)) {
+      // A delete of the same record can also precede this one in a branch that the site has left.
+      if (Arrays.equals(next.write.record, written)
+          && state.write.equals(next.write.parent)
+          && next.write.version.epoch() >= operation.executedEpoch) {
         timeline.observedIndex = Math.max(timeline.observedIndex, index + 1);
         if (nowNanos < next.write.acknowledgedNanos) {
           next.write.acknowledgedNanos = nowNanos;
