@@ -83,6 +83,9 @@ final class ClientOperation implements Operation {
   /** The epoch in which a write was executed. */
   long executedEpoch;
 
+  /** The epoch that the partition had promised when the operation was executed. */
+  long promisedEpoch;
+
   /** By key: whether a source has committed this operation's change. */
   final BitSet committedKeys = new BitSet();
 
@@ -170,6 +173,7 @@ final class ClientOperation implements Operation {
         index ->
             keys.get(index)
                 .readValue(keyspace.getRecord(keys.get(index).key), keyspace::getRecord));
+    promisedEpoch = partitionLog.state.getPromise();
     if (kind != Kind.READ) {
       executedEpoch = keyspace.getEpoch();
     }

@@ -296,6 +296,36 @@ final class SynchronousKeysTest {
         .hasMessageContaining("SynchronousWritesSurvive");
   }
 
+  @Test
+  void unconfirmedWriteMayTakeEffectInAnEpochThatSupersedesAForkWithoutIt() {
+    startSites(1, 1);
+    deployment.isolateSite(sites.siteA);
+    ClientOperation write = runAtSource(Kind.UPDATE, purchase);
+    assertThat(write.failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+    sites.dropMessages(sites.siteC, SourceMessage.class);
+    sites.promoteSite(sites.siteB, 0);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deliverAllMessages();
+
+    sites.promoteSite(sites.siteC, 0);
+
+    assertThat(sites.readKey(sites.siteC, purchase)).isEqualTo(write.writeId);
+    sites.waitUntilFollowing(sites.siteA, sites.siteC);
+    assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(write.writeId);
+  }
+
+  @Test
+  void checkerRejectsAReadOfAnUnconfirmedWriteInItsOwnEpoch() {
+    var _ = promoteOnlySinkAfterUnconfirmedWrite();
+    ClientOperation read = runAtSource(Kind.READ, purchase);
+    assertThat(read.failure).isEqualTo(Failure.UNCONFIRMED_READ);
+
+    deployment.history.synchronousWrites.recordResult(read);
+
+    assertThatThrownBy(deployment.log::throwIfViolated)
+        .hasMessageContaining("SynchronousWritesSurvive");
+  }
+
   private ClientOperation promoteOnlySinkAfterUnconfirmedWrite() {
     startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(2), 1);
     deployment.isolateSite(sites.siteA);

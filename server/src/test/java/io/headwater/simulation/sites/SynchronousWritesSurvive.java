@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,9 @@ final class SynchronousWritesSurvive {
 
   private final CommitHistory history;
   private final Map<PartitionHistory, List<EpochHistory>> unforcedEpochs = new HashMap<>();
-  private final Map<PartitionHistory, Set<SourceWrite>> promisedWrites = new HashMap<>();
+
+  /** For each write, the lowest epoch in which a client has seen it. */
+  private final Map<PartitionHistory, Map<SourceWrite, Long>> promisedWrites = new HashMap<>();
 
   SynchronousWritesSurvive(CommitHistory history) {
     this.history = history;
@@ -80,13 +82,13 @@ final class SynchronousWritesSurvive {
       if (isSynchronous(key)) {
         key.writes.stream()
             .filter(write -> write.acknowledgedNanos != Long.MAX_VALUE)
-            .forEach(write -> addWrite(partition, write));
+            .forEach(write -> addWrite(partition, write, write.version.epoch()));
         // A repetition of a lost write has the same record, and replaces it as what clients read.
         key.writes.reversed().stream()
             .filter(write -> readRecord != null && Arrays.equals(write.record, readRecord))
             .findFirst()
             .filter(write -> write.site.equals(operation.partitionLog.site))
-            .ifPresent(write -> addWrite(partition, write));
+            .ifPresent(write -> addWrite(partition, write, operation.promisedEpoch));
       }
     }
   }
@@ -97,18 +99,21 @@ final class SynchronousWritesSurvive {
         && !PromotionKeepsShownWrites.isSeparateSource(partition, promoted)) {
       unforcedEpochs.computeIfAbsent(partition, _ -> new ArrayList<>()).add(promoted);
       promisedWrites
-          .getOrDefault(partition, Set.of())
-          .forEach(write -> checkWrite(write, promoted));
+          .getOrDefault(partition, Map.of())
+          .forEach((write, seenEpoch) -> checkWrite(write, seenEpoch, promoted));
     }
   }
 
-  private void addWrite(PartitionHistory partition, SourceWrite write) {
-    if (promisedWrites.computeIfAbsent(partition, _ -> new LinkedHashSet<>()).add(write)) {
+  private void addWrite(PartitionHistory partition, SourceWrite write, long seenEpoch) {
+    Map<SourceWrite, Long> seenEpochs =
+        promisedWrites.computeIfAbsent(partition, _ -> new LinkedHashMap<>());
+    if (seenEpoch < seenEpochs.getOrDefault(write, Long.MAX_VALUE)) {
+      seenEpochs.put(write, seenEpoch);
       history.log.countEvent("synchronous writes");
       if (!history.quorumOverridden) {
         unforcedEpochs.getOrDefault(partition, List.of()).stream()
             .filter(promoted -> !hasVanished(promoted))
-            .forEach(promoted -> checkWrite(write, promoted));
+            .forEach(promoted -> checkWrite(write, seenEpoch, promoted));
       }
     }
   }
@@ -118,8 +123,8 @@ final class SynchronousWritesSurvive {
     return promoted.sourceDataLost && !Epochs.hasMajorityLevel(promoted.epoch);
   }
 
-  private void checkWrite(SourceWrite write, EpochHistory promoted) {
-    if (write.version.epoch() >= promoted.epoch) {
+  private void checkWrite(SourceWrite write, long seenEpoch, EpochHistory promoted) {
+    if (write.version.epoch() >= promoted.epoch || seenEpoch > promoted.epoch) {
       return;
     }
     history.log.countEvent("synchronous writes checked at a fork");
