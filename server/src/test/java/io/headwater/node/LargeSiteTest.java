@@ -98,6 +98,19 @@ final class LargeSiteTest {
   }
 
   @Test
+  void metadataLeaderReplicatesOneOfManyConcurrentProposals() {
+    startSites(List.of("a", "b"), 20, 40);
+    long startBytes = sumTraffic("a").byteCount();
+
+    deployment.configs.getNodeNames("a").stream()
+        .map(name -> deployment.getOperations(name).setSinkPaused("b", true))
+        .toList()
+        .forEach(deployment::awaitResult);
+
+    assertThat(sumTraffic("a").byteCount() - startBytes).isLessThan(1_500_000);
+  }
+
+  @Test
   void noneOfSixSitesSendsOverTwoCopiesOfTheWrites() {
     List<String> sites = List.of("a", "b", "c", "d", "e", "f");
     startSites(sites, 5, 10);
