@@ -74,6 +74,8 @@ final class RecoveryRunbook {
   /** Returns the writable site with the highest epoch, a majority's if there is one, or null. */
   Site findSource(Map<Site, SiteStatus> statuses) {
     return statuses.keySet().stream()
+        // The partitions of a demoted site follow its metadata a moment later.
+        .filter(site -> statuses.get(site).role() == SiteStatus.Role.SOURCE)
         .filter(site -> statuses.get(site).acceptingWrites())
         .max(
             Comparator.comparing((Site site) -> !isRevocable(statuses.get(site)))

@@ -1,6 +1,7 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.partition.log.PartitionRole;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.simulation.sites.CommitHistory.KeyChange;
 import java.util.Arrays;
@@ -68,6 +69,12 @@ final class SourceRecorder {
       enterEpoch(after.getPosition().epoch());
       skipThrough(after.getPosition().sequence());
       currentEpoch.sourceDataLost = false;
+    } else if (after.getPosition().epoch() == before.getPromise()
+        && before.getPromise() != Epochs.NONE
+        && after.getPromise() > before.getPromise()
+        && !partition.epochs.containsKey(before.getPromise())) {
+      // The batch holds a fork, no write, and the promise that ends its epoch.
+      enterEpoch(before.getPromise());
     }
   }
 
