@@ -89,6 +89,7 @@ final class CoreDeployment {
 
   private final UnaryOperator<String> configEditor;
   private final Consumer<SimulatedProcess> processConfigurer;
+  private final long writeBufferBytes;
 
   /** The configuration files that differ from those of {@link #configs}, by node. */
   final Map<String, String> configTexts = new HashMap<>();
@@ -123,6 +124,19 @@ final class CoreDeployment {
       int partitionCount,
       UnaryOperator<String> configEditor,
       Consumer<SimulatedProcess> processConfigurer) {
+    this(seed, siteNames, nodeCount, partitionCount, configEditor, processConfigurer, 0);
+  }
+
+  /** With a {@code writeBufferBytes} of 0, each batch is written by a checkpoint of its own. */
+  CoreDeployment(
+      long seed,
+      List<String> siteNames,
+      int nodeCount,
+      int partitionCount,
+      UnaryOperator<String> configEditor,
+      Consumer<SimulatedProcess> processConfigurer,
+      long writeBufferBytes) {
+    this.writeBufferBytes = writeBufferBytes;
     this.configEditor = configEditor;
     this.processConfigurer = processConfigurer;
     simulator = new Simulator(seed);
@@ -170,8 +184,7 @@ final class CoreDeployment {
             host.engine == null ? MemoryEngineProvider.Image.EMPTY : host.engine.getDurableImage(),
             simulator.getRandom().nextLong(),
             process.createExecutor());
-    host.store =
-        new EngineNodeStore(host.engine, recordCacheBytes, host.engine.getWriteBufferBytes());
+    host.store = new EngineNodeStore(host.engine, recordCacheBytes, writeBufferBytes);
     host.diskReadDelays = new DelayMeter(process.getClock());
     host.partitionSchedulers =
         List.of(partitionSchedulerFactory.apply(process), partitionSchedulerFactory.apply(process));

@@ -30,6 +30,9 @@ final class LoadedSite {
   private static final double COLD_COST_FACTOR = 1.6;
   private static final int COLD_SECONDS = 40;
 
+  /** Without a buffer, checkpoints take a third of the simulation's CPU time. */
+  private static final long WRITE_BUFFER_BYTES = 64 << 20;
+
   /** A node with this queueing delay counts as saturated, and its read p99 exceeds 200 ms. */
   private static final double SATURATED_DELAY_SECONDS = 0.05;
 
@@ -67,7 +70,8 @@ final class LoadedSite {
                     .matcher(text)
                     .replaceAll(
                         name -> "$0\nzone = \"z" + Integer.parseInt(name.group(1)) % 3 + '"'),
-            _ -> {});
+            _ -> {},
+            WRITE_BUFFER_BYTES);
     deployment.waitUntilReady();
     deployment.simulator.runFor(Duration.ofSeconds(5));
     keys =
