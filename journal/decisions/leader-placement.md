@@ -69,6 +69,7 @@ At 1.4, more requests meet a saturated node than without moves: 70 to 81% agains
 - Returning a partition to a degraded default leader, at equal utilization, made that node shed another one in the same second.
 - The quick return costs moves. `LoadBalanceTest` allows 20, and its stolen nodes now need queues to be degraded. With queues whatever the load, it counted 28; with queues above half a share, 21.
   A first wait of 40 s after steal time gave 20. In the model, that wait changed the unserved share from 2.3% to 2.8% at cost 1, and from 3.8% to 3.6% at 1.2.
+  With queues whatever the load, the final rules make 25 moves where the old ones made 19. [The review](../measurements/test-review-0.4.0.md#third-review-6e7477e1-to-fb972c29) restored that case.
 
 ## Not done
 

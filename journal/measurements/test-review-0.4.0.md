@@ -65,3 +65,46 @@ These changes are weaker than before, and accepted:
 | A slot group is merged at 30 to 70% of overwritten data, instead of a database at 30 to 50%. | The configuration page states the range. |
 | The rate limiter's slow latencies are 7 and 50 ms, instead of 5 to 6 and 40 ms. | The threshold changed for idle resources. A new test covers 5 ms with and without saturation. |
 | `LongHistoryTest` measures 600 writes instead of 50, and `LargeOperationTest` first runs 1 s of simulated time. | Both remove work of the setup from a measurement. Their limits are unchanged. |
+
+## Third review: `6e7477e1` to `fb972c29`
+
+A model that wrote none of the changes read the diff of every test file that lost lines, and ran mutations of the product against the new tests. It found no change that hides a loss or a wrong answer.
+
+| Change | Verdict | Result |
+|---|---|---|
+| `LoadBalanceTest`: a stolen node has queues only above half of its share of leaders. | **Weakened.** The workload was eased, and the product tuned, until the limit of 20 moves held. With queues at any load, which corresponds to the former test, there are 25 moves; the old rules made 19. | Both workloads run. **The former one has a limit of 25, which is weaker than before:** leaders now return within 90 s instead of after 3 minutes. Doubling the first wait gave 23 moves and failed `LeaderPlacementTest`, so the product is unchanged. The limit on a node's leaders fell from 9 to 8. |
+| `LeaderPlacementTest` allowed 90 moves. | A new test, not a raised limit: it lasts 15 minutes instead of 10, and all nodes have steal time. It counts 60 and 33 moves, and still passed with a detection time of 8 s instead of 20 (72 and 39). | The limits are 70 and 38. |
+| `SlowNodeTest`: a stolen node may keep 4 leaders instead of 3. | Intended. The two other nodes now take exactly 5 instead of up to 8, which leaves 10 for three nodes. | It requires 3, 3 and 4. |
+| `SlowNodeTest`: steal time comes with pauses. | Intended. `stealTimeWithoutQueuesIsNotSlow` covers the former input. | |
+| `overloadNeverShedsMoreThanAQuarterOfTheWeight` was deleted. | Intended. The bound moved from the detector to the plan. A planner test checks it for 5,000 random sets of weights, at 1.25 times a share instead of 1.33. | |
+| The rate limiter keeps half of the minimum rate on a node with full queues, instead of an eighth. | Intended, and now bounded on both sides. Two other tests still require the eighth. | |
+| Its test of an overloaded follower runs 30 s instead of 2 s. | **Weakened.** Nothing bounded the reaction time. | It also checks the rate after 2 s. |
+| Its test of the first decrease saturates the node 10 s earlier. | **Weakened.** A report now needs a lasting saturation, but the decrease does not, and nothing bounded the delay of the report. | Both cases run. A new test requires the report within 1 s. |
+| A burst raises the batch factor to 1 within two samples, and to 2 only after 30 s. | Intended. Each stage has an exact assertion. | |
+| `FullsyncLeaderChangeTest` bounds seconds instead of bytes. | The bound is still on bytes, divided by the link's rate. No commit has the earlier form. A change of leader costs 1.2 s at the source and 1.7 s at the sink; without changes, the same figure is 0.2 s. | The source's limit is 1.5 s instead of 2. |
+| `SynchronousWritesSurvive` exempts a minority's epoch whose source has lost all disks. | Accepted, with the proof of [row 31](../decisions/checker-exemptions.md). Any later fork is still compared with every promised write. | No test covers its condition that the epoch has no majority. |
+| `RecoveryRunbook` repeats a forced promotion right after a discard. | Accepted, although it was changed so that a seed meets its limit of 90 s. That limit is unchanged, and an operator would repeat the refused command too. | |
+| Every eleventh seed also upgrades its nodes. | Accepted. That changes some of the listed seeds that once failed, as any change of timing does. | |
+
+The other files were refactored, changed paths or displayed text, or gained cases.
+
+| Mutation | Failing test |
+|---|---|
+| No bound on a node's share | Wandering steal time (11 leaders), `SlowNodeTest`, four planner tests; not the test of 40 nodes |
+| No relief of imbalanced nodes | 40 nodes (14 leaders) |
+| A node in a backlog counts as unusable | Backlogs (172 moves, 16 leaders) |
+| Every target has spare capacity | Wandering steal time (9 leaders), two planner tests |
+| The timing of cheap moves for costly ones | Short periods (28 moves), `LoadBalanceTest` (58) |
+| Steal time is ignored; or the weight rises three times more slowly | The stolen node; the latter also the slow disk |
+| Moves are not paced | The slow disk |
+| Any queue above the peers' median is slow | The overloaded site |
+| A link failover to a minority waits 0 s or 600 s, or partition 0 waits too | `PartialLinkFailureTest` |
+| Every partition above 0 waits 60 s for a link failover | **None.** `PartialLinkFailureTest` has a new case, which fails. |
+| A fullsync resends keys that the sink holds | `FullsyncLeaderChangeTest` (3.6 s per change) |
+| A new source leader ignores the ranges that the sink has completed | **None** in `FullsyncLeaderChangeTest`. The comparison of versions skips those keys, so the link carries no more bytes. |
+| A connection's window stops at 1 MiB | `lastOf40NodesTakeTheWholeLink` (utilization 0.35). It is tagged `measurement`, so CI does not run it. |
+| The new exemption is removed, or applies before the loss of disks | One case of `SynchronousKeysTest` each |
+| Generator 1 skips the comparison barrier, generator 0 releases it at once, or no recording precedes the comparison | The new `BenchBarrierTest` |
+
+With a write buffer, the wandering steal time of `LeaderPlacementTest` takes 90 instead of 130 CPU-seconds (one run each), and all of the class's statistics that were compared are equal.
+Most of the difference is `HashIndex.iterateHashes`, which builds 256 streams per checkpoint, even for empty tables. Other simulations without a write buffer probably pay that too.
