@@ -34,6 +34,10 @@ ended between 145 and 153 s. One run:
 | 121 | 80% | 30 | 78% | 31 |
 | 145 | 97% | 5 | 95% | 6 |
 
+Under load, `bench --keys 100000 --workload uniform --write-rate 1000 --read-rate 1000 --cut 90s --link-mbps 2.2 --recovery overflow --no-restarts`
+with 6 partitions gave several ranges to each. Its fullsync ended between 34 and 39 s. The source showed 12%, 41% and 75%
+after 6, 16 and 28 s, and estimated 41, 21 and 8 s.
+
 `CatchUpProgressTest` runs fullsyncs of 66 s in simulated time, with one range or ten per partition, after an overflow
 and into an empty sink. All four failed before: with one range the progress was 0 until the last 5 s, and with ten the
 estimate was up to 85% too high.

@@ -156,7 +156,7 @@ function renderSites(status) {
     ? status.sinks.map(sink => createSinkCard(status, sink.name, sink, [
       ["Pending writes", sink.pending_writes === undefined ? "unknown" : formatCount(sink.pending_writes)],
       ["Queue", formatSum(status, formatQuantity(sink.queue_bytes ?? 0, BYTES))],
-      ...(sink.queue_overflow_count ? [["Overflows of partition queues", formatCount(sink.queue_overflow_count)]] : [])]))
+      ...(sink.queue_overflow_count ? [["Queue overflows", formatCount(sink.queue_overflow_count)]] : [])]))
     : [createSinkCard(status, status.site, status,
         [["Keys", formatSum(status, formatCount(status.key_count))], ...describeSite(status)])];
   setChildren("sites", createSourceCard(status), ...sinkCards,

@@ -48,7 +48,7 @@ class DashboardTest {
     new ExpectedData(deployment.getClient(SOURCE)).writeKeys(createKeys("key", 4321), 2000);
     openDashboard(SOURCE);
     browser.awaitText("#sites", "disconnected", "accepting writes", "Pending writes 4,321 ");
-    browser.awaitText("#sites", "Overflows of partition queues");
+    browser.awaitText("#sites", "Queue overflows");
     browser.callPage("waitForSelector", "#lag-chart .series-1");
 
     // At this rate the fullsync outlasts the timeout of the wait.
