@@ -141,7 +141,7 @@ Heartbeats detect a handshake that the change dropped. A source leader stores it
 before it transfers leadership, so its successor reports a current lag.
 
 Each node batches the packets of all its partitions into frames and sends them to one node of the
-other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s (up to 4.75 s at 40 nodes, which dial in turn) hands over to a replica that has it, or 60 s later if most replicas lack it and the partition is not 0.
+other site, which forwards them to the leaders there, through a third node if its own connection stalls. A leader that has lacked a link for 3 s (up to 4.75 s at 40 nodes, which dial in turn) hands over to a replica that has it, or 15 s later if most replicas lack it, one of them is loaded, and the partition is not 0.
 
 When an acknowledgement is 200 ms overdue, the node probes the paths through each other site. At 450 ms it takes one that has answered since, and its sessions resume there.
 A source's sinks that share a first hop share its bytes: a statement that has just crossed the connection becomes a reference.

@@ -91,6 +91,11 @@ The period of a node's attempts [grows with its site](../measurements/scale.md#h
 
 A leader handed over 3 s after another replica had reconnected. At 40 nodes that left 1 s for a handshake on a link that the catch-up is filling. The delay now includes the period.
 
+On overloaded CPUs, most nodes lost their link for a while, and one node got all 32 leaders of its copy set. A further delay of 60 s for a move to a minority of the replicas prevented that,
+but an independent test then stopped an idle site's replication for 65 s by cutting the links of two of three nodes. The delay now applies only while a replica is loaded, and is 15 s,
+which outlasts the dialer's backoff; that test takes 9 s. Under load these transfers were also spread over 40 s like the return of a cold node, and now take 1 s.
+A loaded site whose links stay partly down for over 20 s still gathers its leaders on the connected nodes.
+
 ## Concurrent changes of the metadata
 
 Each proposal holds the whole document and goes to every node. When a zone is evacuated, all partition leaders ended their moves by compare-and-set, and most lost.

@@ -45,10 +45,10 @@ public final class LocalLeadership {
   private static final Duration LINK_FAILOVER_DELAY = Duration.ofSeconds(3);
 
   /**
-   * The further delay if most replicas lack the link. The other site is then the likely cause, and
-   * the few connected nodes would get all leaders.
+   * The further delay if most replicas lack the link and one of them is loaded, so that the few
+   * connected nodes could not take all leaders. The sum outlasts the dialer's longest backoff.
    */
-  private static final Duration MINORITY_LINK_FAILOVER_DELAY = Duration.ofSeconds(60);
+  private static final Duration MINORITY_LINK_FAILOVER_DELAY = Duration.ofSeconds(15);
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_TRANSFERS_PER_TICK = 16;
@@ -331,9 +331,15 @@ public final class LocalLeadership {
         .orElse(context.getLocalNodeId());
   }
 
-  /** Returns whether the transfer relieves this node, and so cannot wait for a warm-up. */
+  /**
+   * Returns whether the transfer relieves this node or restores a link, and so cannot wait for a
+   * warm-up.
+   */
   private boolean isUrgent(int groupId, int successor) {
-    return isDegraded() || balancer.isAssigned(groupId, successor);
+    Long linkFailoverNanos = linkFailoverTimesNanos.get(successor);
+    return isDegraded()
+        || balancer.isAssigned(groupId, successor)
+        || (linkFailoverNanos != null && context.hasPassed(linkFailoverNanos));
   }
 
   /** A source needs a link to each sink, and a sink only one to its source. */
@@ -373,9 +379,12 @@ public final class LocalLeadership {
             .filter(voter -> !directory.hasAllLinksOf(context.getLocalNodeId(), voter))
             .count();
     // The leader of partition 0 renews the source's lease, which ends much sooner.
-    boolean minority = groupId != 0 && 2 * connectedCount < liveVoters.size();
+    boolean delayed =
+        groupId != 0
+            && 2 * connectedCount < liveVoters.size()
+            && liveVoters.stream().anyMatch(directory::isLoaded);
     return context.hasPassed(
-        failoverTimeNanos + (minority ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
+        failoverTimeNanos + (delayed ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
   }
 
   private boolean tryReserveTransfer() {

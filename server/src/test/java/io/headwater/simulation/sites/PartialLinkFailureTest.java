@@ -3,6 +3,11 @@ package io.headwater.simulation.sites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,8 +54,9 @@ final class PartialLinkFailureTest {
     assertCurrent(sites, sites.siteB, 5);
   }
 
-  @Test
-  void movesOnlyPartitionZeroToTheOnlyConnectedNodeWithinAMinute() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysTheMoveToTheOnlyConnectedNodeOnlyUnderLoad(boolean loaded) {
     ScriptedSites sites =
         ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(3, 2, 12));
     sites.runForSeconds(5);
@@ -60,13 +66,16 @@ final class PartialLinkFailureTest {
     sites.deployment.network.partition(
         List.of(first.name, second.name),
         sites.siteB.nodes.stream().map(node -> node.name).toList());
+    int readsPerSecond = loaded ? 8000 : 10;
 
-    sites.runForSeconds(8);
+    runReads(sites, second, readsPerSecond, 8);
     SiteNode connected = sites.findLeader(sites.siteA);
     assertThat(connected).isNotIn(first, second);
-    sites.runForSeconds(42);
-    assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(second);
-    sites.runForSeconds(20);
+    if (loaded) {
+      runReads(sites, second, readsPerSecond, 10);
+      assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(second);
+      runReads(sites, second, readsPerSecond, 5);
+    }
     assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(connected);
     assertCurrent(sites, sites.siteB, 5);
   }
@@ -151,6 +160,32 @@ final class PartialLinkFailureTest {
           .as("lag that the sink reports")
           .isLessThan(2);
     }
+  }
+
+  /** Sends replica reads of partition 1 to {@code node}. */
+  private static void runReads(
+      ScriptedSites sites, SiteNode node, int readsPerSecond, int durationSeconds) {
+    List<Operation> reads = Collections.nCopies(readsPerSecond / 10, new EmptyRead());
+    for (int step = 0; step < 10 * durationSeconds; step++) {
+      node.submitRequest(core -> core.submitReads(1, true, reads));
+      sites.runForSeconds(0.1);
+    }
+  }
+
+  private record EmptyRead() implements Operation {
+    @Override
+    public List<Key> getKeys() {
+      return List.of();
+    }
+
+    @Override
+    public void execute(Keyspace keyspace) {}
+
+    @Override
+    public void onSuccess() {}
+
+    @Override
+    public void onFailure(Failure failure) {}
   }
 
   private static void assertCurrent(ScriptedSites sites, Site sink, int durationSeconds) {
