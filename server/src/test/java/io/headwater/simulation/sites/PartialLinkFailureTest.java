@@ -48,7 +48,7 @@ final class PartialLinkFailureTest {
     sites.deployment.network.partition(
         List.of(leader.name), remoteSite.nodes.stream().map(node -> node.name).toList());
 
-    sites.runForSeconds(8);
+    runReads(sites, leader, /* readsPerSecond= */ 8000, /* durationSeconds= */ 8);
 
     assertThat(site.findLeader(1, sites.deployment.random)).isNotNull().isNotEqualTo(leader);
     assertCurrent(sites, sites.siteB, 5);
