@@ -35,6 +35,9 @@ final class BenchmarkRun {
   /** The time in which every process learns that the last one has reached the start barrier. */
   private static final Duration START_DELAY = Duration.ofSeconds(10);
 
+  private static final int KEY_COUNT_ATTEMPTS = 30;
+  private static final Duration KEY_COUNT_RETRY_DELAY = Duration.ofSeconds(2);
+
   private static final String PRELOAD_BARRIER = "preload";
   private static final String START_BARRIER = "start";
   private static final String COMPARISON_BARRIER = "comparison";
@@ -270,7 +273,22 @@ final class BenchmarkRun {
     return new RunRecording.Comparison(
         comparedKeyCount + fillerKeyCount,
         existingKeyCount + generator.countPresentKeys() + fillerKeyCount,
-        sites.countKeys());
+        countKeys());
+  }
+
+  /**
+   * {@code DBSIZE} fails while a leader moves. Without counts, the comparison of values remains.
+   */
+  private Map<String, Long> countKeys() throws InterruptedException {
+    for (int attempt = 0; attempt < KEY_COUNT_ATTEMPTS; attempt++) {
+      try {
+        return sites.countKeys();
+      } catch (IOException e) {
+        output.accept("  counting the keys failed: " + e.getMessage());
+        Thread.sleep(KEY_COUNT_RETRY_DELAY);
+      }
+    }
+    return Map.of();
   }
 
   /** Only process 0 reads status, so it releases the others once the sinks have caught up. */

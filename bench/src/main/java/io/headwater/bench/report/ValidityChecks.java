@@ -132,7 +132,9 @@ final class ValidityChecks {
         "final_values_equal",
         run.load().mismatches(),
         "mismatches among " + comparison.comparedKeyCount() + " keys");
-    boolean complete = run.processIndexes().size() == run.plan().load().processCount();
+    boolean complete =
+        run.processIndexes().size() == run.plan().load().processCount()
+            && !comparison.siteKeyCounts().isEmpty();
     boolean equal =
         comparison.siteKeyCounts().values().stream()
             .allMatch(count -> count == comparison.expectedKeyCount());

@@ -171,6 +171,14 @@ class BenchmarkReportTest {
   }
 
   @Test
+  void missingKeyCountsAreNotMeasured() {
+    var run = new SyntheticRun();
+    run.keyCounts.clear();
+    assertThat(listNames(run.computeReport(), Verdict.NOT_MEASURED))
+        .containsExactly("final_key_counts_equal");
+  }
+
+  @Test
   void mergesTheRecordingFilesOfSeveralProcesses(@TempDir Path directory) throws Exception {
     List<RunRecording> recordings = new ArrayList<>();
     for (int index = 0; index < 2; index++) {
