@@ -1,11 +1,113 @@
 # Where the time goes
 
+## Three sites of 40 nodes
+
+**The questions:** do 40 senders fill one link, and do 256 partitions fail over, at the full load? Only 120 machines can carry that load.
+
+**The sinks had every missed write 193 s after a 20-minute cut, and the link needs 162 s for those bytes.** The benchmark's catch-up time is 253 s, which misses the required 240:
+lag must stay within 2 s, and one generator measured 2.1 s once more at that time, while its reads were late. The run is invalid by its latency and its steady lag.
+
+### Method
+
+One run of `08623f05`, not repeated. Each of 120 nodes had a virtual machine with 7 cores on shared hosts, and `node.memory = 12GiB`. Each site had 256 partitions, five replicas, five zones and TLS.
+64 generators with 3 cores offered 300,000 writes/s and 1.5 million reads/s on 64 million keys (166 GB). The plan was:
+
+```sh
+scripts/bench-hosts prepare plan --external-link --site HOST@zone-1,... --site ... --site ... --generators ... --memory-mib 12288 \
+  --set cluster.partition_count=256 --set replication.queue_max_bytes=10GiB --warm-up 60 --after-heal 420 \
+  --bench-options "--profile copy-set --write-rate 300000 --keys 64000000 --threads 2 --slot-ranges 64 --other-keys 2048"
+```
+
+It differs from the target in these ways:
+
+- **A node had 8 million keys instead of 250 million, and they were mostly in memory.** The smaller runs below had five times their memory in data, and failed. They were not repeated with this build, because the budget allowed one cluster.
+- The network capped each sink at 470.5 Mbit/s, so neither could use the other's half. The round trips were 80 and 150 ms, with real TCP. One emulator's machine could not have passed 941 Mbit/s through its tunnel.
+- **Each generator thread used 1/64 of the slots.** Otherwise every request is a packet of its own, which by estimate would have saturated the tunnels. It also evens out the load of the partitions.
+- The queue's bound fitted the disks, and overflowed 12 minutes into the cut. Fullsync did the whole repair.
+- The network took 4 to 9 s to apply the cut and the heal. Times count from the request to heal.
+
+### The catch-up
+
+| Seconds from the heal until no partition that a node leads lags | Half | 90% | Last |
+|---|--:|--:|--:|
+| Source | 160 | 176 | 192 |
+| Sinks | 156 | 176 | 192 |
+
+Samples are 4 s apart. **The limit** is the link: the source sent 19.06 GB in these 193 s, new writes included, which is 162 s at 941 Mbit/s. The earlier estimate of 130 s assumed fewer bytes.
+
+| Seconds from the heal | 0–16 | 16–140 | 140–160 | 160–176 | 176–193 |
+|---|--:|--:|--:|--:|--:|
+| Link payload, Mbit/s | 363 | 950 | 873 | 493 | 205 |
+
+| Mean per node; the catch-up up to the 90% | Source: steady | Source: cut | Source: catch-up | Sinks: steady | Sinks: cut | Sinks: catch-up |
+|---|--:|--:|--:|--:|--:|--:|
+| Computing, cores | 3.38 | 3.47 | 5.08 | 2.85 | 1.93 | 4.63 |
+| Of these, the node; the rest is mostly the tunnel | 1.99 | 2.11 | 3.73 | 1.60 | 0.66 | 3.26 |
+| Stolen by the host, cores | 0.28 | 0.20 | 0.10 | 0.40 | 0.31 | 0.15 |
+| Idle, cores | 3.21 | 3.17 | 1.76 | 3.63 | 4.60 | 2.14 |
+| Threads waiting for a CPU | 0.62 | 0.58 | 5.48 | 0.40 | 0.05 | 2.64 |
+| Disk reads in progress | 0.02 | 0.02 | 0.14 | 0.03 | 0.01 | 0.10 |
+| Disk busy, % | 17 | 19 | 22 | 13 | 1 | 26 |
+| Disk writes, MB/s | 36 | 78 | 75 | 33 | 0 | 164 |
+| Sent, MB/s | 52 | 60 | 61 | 51 | 41 | 91 |
+| Link, Mbit/s | 3.5 | 0 | 21.7 | 1.8 | 0 | 11.3 |
+
+The source's added time goes to the repair's reads and deltas (0.9 cores) and to compression (0.4). A sink's goes to writing and compacting records (1.0), applying them (0.3) and decoding (0.2).
+
+**Why the last ones were last: more work.** Until 140 s every node waited for the link, which gave each an equal share. Source nodes with six leaders finished after a median of 150 s, and those with seven after 170 s.
+The last ones could not take over the free capacity: the very last had 5.9 busy cores and 12 waiting threads. Steal time was at most 0.2 cores on the last six.
+
+### Requests
+
+| | Steady | Cut | Catch-up | After it |
+|---|--:|--:|--:|--:|
+| Read p99 of the median 10 s at the clients, by site, ms | 109; failed; 80 | 39; 46; 28 | 185; 253; 174 | 48; 32; 36 |
+| Read p99 inside the median node: source; sinks, ms | | 10; 7 | 39; 37 | |
+| Write p99, ms | 100 | 48 | 766 | 60 |
+| Echo p99 of the median 10 s, ms | 3.4 | 2.3 | 2.4 | 2.1 |
+
+Over the whole run, read p50 was 10 to 12 ms and write p50 16 ms. 99.83% of 525 million writes were on schedule, and 99.94, 99.55 and 99.99% of each site's reads. 166 writes had an unknown outcome.
+Nodes led at most 8 partitions, and had at most 10.2 GiB resident and 9.7 GiB of queue. Steady replication took 140 Mbit/s, or 29 bytes per write and sink.
+
+**For 140 s before the cut, reads of two generators at `site-b` were late or failed.** They share their slots. Their probes got no answer, so the steady lag p99 is 39 s; the other 62 measured at most 1.5 s.
+No node saw such a latency itself. The likely cause is the tunnel of one node that lost 2.6 cores to steal time, and served two thirds of its reads. It kept its leaders. This is not confirmed.
+
+**Exactness.** No answer was wrong. A fullsync a minute after the catch-up sent no key, and after the load `verify` found all 256 partitions and the key counts equal at both sinks.
+The comparison through the client protocol covers only **40 of the 64 generators**: 57 million keys, with no mismatch. The other 24 lost their result, because `DBSIZE` met a moving leader and the benchmark did not retry. It does now.
+
+### A lost zone and a lost source
+
+A second load at the full rate used 4 million new keys. The eight nodes of one source zone were frozen with `SIGSTOP`, 70 s later the other 32, and after another 10 s `promote` ran.
+[`scripts/check-history`](../decisions/history-check.md) recorded 5.5 million operations of its own from the end of the preload on, and **found no violation in its nine checks.**
+
+| Longest wait of the recorder for a write, by partition, s | Half | 90% | Last |
+|---|--:|--:|--:|
+| During the catch-up | 0.21 | 0.45 | 0.86 |
+| After the loss of the zone | 0.11 | 0.42 | 0.72 |
+| From the start of `promote` | 2.45 | 2.71 | 2.92 |
+
+44 of its acknowledged writes were lost, all from the last 0.15 s and inside the reported window. The remaining source nodes led 6 to 9 partitions each.
+
+**The benchmark's own load did not recover from the zone's loss.** 16 generators were affected: the total fell to 225,000 writes/s for 30 s, and then stayed at 270,000.
+Its client waits 30 s for a frozen node, and then blocks the keys of the unanswered writes. That explains both figures, but 32 nodes were thus not shown to carry the full rate.
+
+The promoted site then carried 300,000 writes/s for 50 s, with all 1.5 million reads/s on two sites: 97.9% on schedule at the worse site, write p99 137 ms, and 5 million keys equal.
+
+### What stands in the way
+
+- **The catch-up** is within 1.2 times the link's limit for its bytes, so the goal of 150 s needs fewer bytes. The other 31 s are the start and the tail. Shares of the link in proportion to a node's backlog would shorten the tail.
+- **Read p99 of 10 ms** was met in no window. The tunnels add more than that, but the nodes alone had 39 ms in the catch-up, with 5 threads waiting for 7 cores.
+  A repair keeps [half of its minimum rate](../decisions/catch-up-control.md) on such a node, which trades latency for catch-up time. More cores per node were not tried.
+- The warm-up timed out on 8 of 120 nodes, which then served normally. It is not diagnosed.
+
+# Before it: 15 nodes with data beyond memory
+
 ## The question
 
 Does a node hold the target's load through a 20-minute cut, with five replicas, sinks and data five times its memory, and what limits its
 catch-up in each recovery mode? One machine with 32 cores cannot run 15 such nodes, so each gets its own.
 
-**These runs are `copy-set`, an eighth of the full size.** Each node has the target's exact load. Three sites of 40 nodes have not run yet.
+**These runs are `copy-set`, an eighth of the full size.** Each node has the target's exact load.
 
 ## Method
 
@@ -94,7 +196,3 @@ Run 4 used the machines of run 1, on which two source nodes lost most of their C
   Generator 0 waited, and found no mismatch in its seventh of the keys. The others now wait for it, and the last two runs show that; it has no test.
 - The first measure of a node's catch-up was the end of its increased link traffic. It counted a starved node as finished. The metric `node_lagging_partitions` replaces it.
 - The kernel's count of a thread's wait for the disk jumped by thousands of seconds, so the tables use the disk's own counters.
-
-## Three sites of 40 nodes
-
-**The questions:** do 40 senders fill one link, and do 256 partitions fail over, at the full load? Only 120 machines can carry that load.
