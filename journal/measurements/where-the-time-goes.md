@@ -96,7 +96,7 @@ The promoted site then carried 300,000 writes/s for 50 s, with all 1.5 million r
 ### What stands in the way
 
 - **The catch-up** is within 1.2 times the link's limit for its bytes, so the goal of 150 s needs fewer bytes. The other 31 s are the start and the tail. Shares of the link in proportion to a node's backlog would shorten the tail.
-- **Read p99 of 10 ms** was met in no window. The tunnels add more than that, but the nodes alone had 39 ms in the catch-up, with 5 threads waiting for 7 cores.
+- **Read p99 of 10 ms** was met in no window. The tunnels have a part in that, but the nodes alone had 39 ms in the catch-up, with 5 threads waiting for 7 cores.
   A repair keeps [half of its minimum rate](../decisions/catch-up-control.md) on such a node, which trades latency for catch-up time. More cores per node were not tried.
 - The warm-up timed out on 8 of 120 nodes, which then served normally. It is not diagnosed.
 
