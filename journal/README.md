@@ -164,6 +164,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Design review](measurements/design-review.md)
 - [Independent test of copy-then-fork](measurements/independent-test-of-copy-then-fork.md)
 - [Independent test of failure handling](measurements/independent-test-of-failure-handling.md)
+- [Independent test of release 0.4.0](measurements/independent-test-of-release-0.4.0.md)
 - [Independent test of store format 3](measurements/independent-test-of-store-format-3.md)
 - [Latency with nine nodes on one machine](measurements/latency.md)
 - [Node runs before release 0.1.0](measurements/node-runs-0.1.0.md)
