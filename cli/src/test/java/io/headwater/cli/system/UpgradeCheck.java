@@ -67,6 +67,7 @@ class UpgradeCheck {
   void upgradesAllSitesAtOnce() throws Exception {
     previous.runLocal("down");
     deployment.runLocal("up");
+    deployment.runLocal("link", "heal");
 
     assertNoWriteIsLost();
   }
@@ -89,12 +90,13 @@ class UpgradeCheck {
         .as("site-c shows the same data")
         .isTrue();
     upgradeNodes(SOURCE, 3);
+    // The link emulator still runs the previous release, whose control protocol differs.
+    previous.runLocal("link", "heal");
 
     assertNoWriteIsLost();
   }
 
   private void assertNoWriteIsLost() throws IOException {
-    deployment.runLocal("link", "heal");
     load.awaitWrites(1000);
     load.stop();
     deployment.assertConvergence(data);
