@@ -55,10 +55,10 @@ Entries with one of these marks concern a design that has been deleted:
 - [A slow node gives up its leaders](decisions/slow-nodes.md)
 - [Balance by load and bytes, and hot keys](decisions/load-balance.md)
 - [Lost zones and returning nodes](decisions/zones.md)
-- [Sites of 40 and 200 nodes, and six sites](decisions/large-sites.md)
 - [Membership changes](decisions/membership.md)
 - [The control plane](decisions/control-plane.md)
 - [Leader placement that cannot overload a node](decisions/leader-placement.md)
+- [Sites of 40 and 200 nodes, and six sites](decisions/large-sites.md)
 
 ### CPU and latency
 
@@ -102,7 +102,6 @@ Entries with one of these marks concern a design that has been deleted:
 - [Fullsync: hashes decide, everything else is a hint](decisions/fullsync-protocol.md)
 - [Choosing how to catch up](decisions/catch-up.md)
 - [The rate of a catch-up](decisions/catch-up-control.md)
-- [The retained snapshot and the dropped queue](decisions/snapshot-and-dropped-queue.md)
 - [What a catch-up costs, and how fast it may go](decisions/catch-up-cpu.md)
 - [Latency at the start of a catch-up](decisions/catch-up-latency.md)
 - [The end of a catch-up, and a hung gateway](decisions/catch-up-tail.md)
@@ -111,6 +110,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Bases for repairs after an overflow, and sharing between sinks](decisions/repair-bases.md)
 - [Where the time of a catch-up goes](decisions/repair-pipeline.md)
 - [The reads of a repair on a node with 8 cores](decisions/repair-reads.md)
+- [The retained snapshot and the dropped queue](decisions/snapshot-and-dropped-queue.md)
 
 ### Failover
 
@@ -171,6 +171,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Node throughput, and data larger than memory](measurements/node-throughput.md)
 - [Valkey and MongoDB beside Headwater](measurements/peers.md)
 - [Independent promise check](measurements/promise-check.md)
+- [Release check of 0.4.0](measurements/release-check-0.4.0.md)
 - [Runs before release 0.1.0](measurements/runs-0.1.0.md)
 - [Runs from release 0.2.0 until before 0.4.0](measurements/runs-0.2.0-to-0.4.0.md)
 - [What grows with the node count](measurements/scale.md)
