@@ -22,7 +22,7 @@ first failed in its own setup, because it sent this release's `link heal` to the
 | Command | Result |
 |---|---|
 | `bin/headwater demo` | Exit code 0 after 117 s, the build included, with Maven's downloads cached |
-| `scripts/test` | Stopped after an hour on two shared cores. The first 244 of 349 test classes had passed, with 2,896 tests. It did not reach the system tests of `cli`. |
+| `scripts/test` | Stopped after an hour on two shared cores. The first 253 of 349 test classes had passed, with 3,052 tests. It did not reach the system tests of `cli`. |
 
 ## The archive
 
@@ -32,4 +32,4 @@ Neither had a wrong answer, and all sites were equal. Neither is valid.
 | Options | Cores | Catch-up | Missed conditions |
 |---|--:|--:|---|
 | `--keys 150000 --node-memory 1280MiB` | 8 | 20 s after a cut of 120 s | Write p99 143 ms; read p99 83 ms |
-| Those of the [fullsync under load](../decisions/catch-up-progress.md#results), and `--node-memory 1GiB` | 4 | Under 39 s after 90 s | Write p99 266 ms; read p99 193 ms; a queue of 1.9 MB against a bound of 0.72 MB, not diagnosed |
+| Those of the [fullsync under load](../decisions/catch-up-progress.md#results), and `--node-memory 1GiB` | 4 | 40 s after 90 s | Write p99 266 ms; read p99 193 ms; a queue of 1.9 MB against a bound of 0.72 MB, not diagnosed |
