@@ -155,6 +155,7 @@ Entries with one of these marks concern a design that has been deleted:
 ## Measurements
 
 - [Baseline](measurements/baseline.md)
+- [`headwater check` before release 0.4.0](measurements/check-0.4.0.md)
 - [Bytes per missed write, by catch-up method](measurements/catch-up-bytes.md)
 - [Catch-up runs on separate machines](measurements/catch-up-runs.md)
 - [Timings of single commands](measurements/command-timings.md)
