@@ -1,5 +1,89 @@
 # Comparison with release 0.3.0
 
+## `d69b1aa3`
+
+The releases alternated three times, 0.3.0 first, on an otherwise idle virtual machine with 32 AMD EPYC cores. No run was repeated or left out, and none had a wrong answer or a mismatch.
+
+| `bin/headwater bench --steady 120s` | 0.3.0: 1 | 2 | 3 | `d69b1aa3`: 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| Verdict | valid | invalid | valid | invalid | invalid | invalid |
+| Steal time, s | 4.5 | 24 | 44 | 2.4 | 488 | 5.7 |
+| Worst echo p99, ms | 4.6 | 6.1 | 4.4 | 5.9 | 6.9 | 5.1 |
+| Catch-up, s | 17.1 | 18.4 | 16.9 | 16.1 | 21.0 | 16.2 |
+| Link use in it | 84% | 82% | 83% | 85% | 70% | 86% |
+| Gross bytes per missed write | 23.4 | 24.6 | 23.0 | 22.5 | 23.9 | 22.8 |
+| Worst read p99, ms | 9.5 | **14.2** | 8.6 | **10.2** | **23.2** | **10.5** |
+| Write p50, ms | 6.1 | 6.1 | 6.4 | 3.1 | 4.4 | 3.0 |
+| Write p99: steady; cut, ms | 11.3; 9.6 | 10.5; 9.5 | 12.6; 10.2 | 7.3; 5.9 | 13.1; 8.7 | 6.8; 5.5 |
+| Write p99: catch-up; after it, ms | 17.2; 13.5 | 23.6; 21.3 | 16.3; 14.1 | 17.9; 12.1 | **45.1**; 15.7 | 17.5; 11.4 |
+| Source CPU s: steady; cut | 424; 366 | 396; 357 | 449; 387 | 542; 519 | 545; 530 | 530; 512 |
+
+- **No run of the new build is valid.** The two quiet ones miss only the read limit, in the first 10 s after the heal; every other window is within 6.9 ms.
+  `455dc2b5` met it with half the cut. Whether the longer cut, the later changes to the catch-up or [the shorter batches in a burst](../decisions/batching-by-load.md#bursts-and-slow-reads) cost that margin was not isolated.
+- Write p99 after the catch-up is no longer above that of 0.3.0. That phase lasts 20 s here and 10 s below, so this does not isolate the fix.
+- The source still takes 1.28 times the CPU time in steady load, and 1.42 times in the cut.
+
+On a second machine, each overflow run was followed by [the cached run for CPU per write](runs-0.2.0-to-0.4.0.md#cpu-per-write), with `--steady 15s` and without the nodes' warm-up. The first pair had heavy steal time.
+
+| `--recovery overflow --keys 150000 --warm-up 10s --steady 6s --settle 3s --cut 70s` | 0.3.0: 1 | 2 | 3 | `d69b1aa3`: 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| Verdict | invalid | valid | valid | invalid | valid | valid |
+| Cut, with the restarts, s | not recorded | 70 | 70 | 82 | 75 | 75 |
+| Catch-up, s | 28.2 | 12.9 | 13.4 | 12.8 | 11.5 | 11.3 |
+| Gross bytes per missed write | 37.7 | 30.0 | 29.3 | 24.3 | 25.5 | 25.6 |
+| Worst read p99 without a restart, ms | 1,761 | 8.4 | 8.4 | 786 | 5.9 | 6.0 |
+| Write p99 in the catch-up, ms | failed | 17.0 | 16.8 | 19.3 | 19.1 | 15.1 |
+| Cached run: µs per write | timed out | 207 | 200 | 140 | 138 | 140 |
+
+**CPU per write is 0.69 of 0.3.0's**; the new build is as fast as before, and 0.3.0 faster than in the earlier series. An evicted run was to run beside each cached one, but the timeout left its directory behind, so none did.
+
+The other figures are from reserved CPUs of a Xeon host with a load average of 100 to 250. The last two shared those CPUs with other work.
+
+- `scripts/measure-first-fullsync DIR 700000 23.5`, with nodes of 4 GiB and 4 cores: 100.6 s, 403 bytes per key and 95.4% of the link.
+- `scripts/compare-commands`, on 8 CPUs: the table below.
+- `scripts/measure-node-failure DIR --write-rate 22500`, one run on 12 CPUs: the longest stall was 0.30 s without a fault, 0.66 and 0.82 s after kills, 0.82 and 1.13 s after pauses, and 0.51 to 1.06 s at the returns.
+- `scripts/time-leaderboard DIR 20000000 1`, two runs of 60,000 writes on 4 CPUs: 6,600 to 9,400 `ZINCRBY`/s with pipelines, and 5,400 to 7,000 without. Valkey was not timed.
+
+| CPU µs per command: Headwater; Valkey | Pipelines of 16 | Ratio | No pipeline | Ratio |
+|---|---|--:|---|--:|
+| GET 100 B | 4.7; 1.9 | 2.5 | 18.5; 9.5 | 1.9 |
+| GET 3 KB | 7.0; 3.2 | 2.2 | 19.3; 10.8 | 1.8 |
+| GET 100 KB | 39.1; 23.3 | 1.7 | 79.7; 27.7 | 2.9 |
+| GET absent | 4.1; 1.4 | 2.9 | 16.3; 8.5 | 1.9 |
+| MGET 10 | 14.3; 7.2 | 2.0 | 24.8; 13.9 | 1.8 |
+| EXISTS | 3.7; 1.3 | 2.9 | 17.2; 9.3 | 1.9 |
+| TTL | 4.2; 1.5 | 2.8 | 17.0; 9.5 | 1.8 |
+| HGET | 5.9; 2.9 | 2.1 | 19.0; 10.3 | 1.8 |
+| HMGET 3 | 8.4; 4.4 | 1.9 | 21.0; 12.5 | 1.7 |
+| HGETALL 50 | 10.6; 17.8 | 0.6 | 21.6; 24.3 | 0.9 |
+| LRANGE 10 | 5.3; 2.8 | 1.9 | 17.2; 9.8 | 1.8 |
+| SISMEMBER | 3.5; 1.4 | 2.6 | 15.6; 7.6 | 2.1 |
+| SMEMBERS 20 | 5.2; 4.6 | 1.1 | 16.4; 10.9 | 1.5 |
+| ZSCORE | 4.1; 1.7 | 2.4 | 16.8; 8.3 | 2.0 |
+| ZRANGE 10 | 6.9; 3.2 | 2.2 | 18.4; 9.6 | 1.9 |
+| HGET of 100,000 | 12.6; 1.5 | **8.3** | 18.5; 8.2 | 2.3 |
+| ZSCORE of 100,000 | 12.2; 1.7 | 7.2 | 17.5; 7.9 | 2.2 |
+| ZRANGE 10 of 100,000 | 15.6; 2.2 | 7.2 | 17.9; 9.3 | 1.9 |
+| SET 100 B | 14.9; 3.5 | **4.3** | 32.7; 12.7 | 2.6 |
+| SET 100 B EX | 22.4; 4.6 | **4.9** | 40.0; 14.0 | 2.9 |
+| SET 3 KB | 21.6; 9.1 | 2.4 | 36.2; 18.5 | 2.0 |
+| SET 100 KB | 157.8; 123.6 | 1.3 | 150.0; 113.2 | 1.3 |
+| MSET 10 | 94.3; 18.4 | **5.1** | 101.6; 28.5 | **3.6** |
+| INCR | 11.9; 2.3 | **5.3** | 26.9; 10.6 | 2.6 |
+| EXPIRE | 19.5; 3.3 | **5.9** | 38.6; 12.3 | **3.1** |
+| SET, DEL | 11.6; 2.2 | **5.3** | 19.5; 6.9 | 2.8 |
+| HSET | 17.5; 3.8 | **4.6** | 34.0; 13.1 | 2.6 |
+| HINCRBY | 17.4; 5.2 | **3.3** | 32.3; 13.8 | 2.3 |
+| LPUSH, RPOP | 16.1; 2.6 | **6.1** | 24.0; 7.4 | **3.3** |
+| SADD, SPOP | 16.4; 3.0 | **5.4** | 26.4; 7.6 | **3.5** |
+| ZADD | 18.1; 4.2 | **4.3** | 33.7; 13.3 | 2.5 |
+| EVAL GET, SET | 29.4; 8.7 | **3.4** | 49.1; 19.9 | 2.5 |
+| HSET of 100,000 | 21.1; 3.5 | 6.1 | 46.1; 12.5 | 3.7 |
+| ZADD of 100,000 | 68.9; 5.0 | **13.8** | 98.3; 15.9 | 6.2 |
+| LPUSH, RPOP of 100,000 | 10.3; 2.4 | 4.3 | 33.2; 7.2 | 4.6 |
+
+The profile of a large `ZADD` is flat. Pipelined reads of one large collection start on the event loop and finish on the read pool.
+
 ## `455dc2b5`
 
 Release 0.3.0 (`2c7c2c71`) and `455dc2b5` alternated three times, 0.3.0 first, on one otherwise idle virtual machine (AMD EPYC, 32 cores, 128 GiB). No run was repeated or left out.
