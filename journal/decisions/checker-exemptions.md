@@ -72,7 +72,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 29 | `ExclusiveWriters` | A successor whose site has lost all disks | It admits no write, and its voters have forgotten it. |
 | 30 | `AvailableSource`, `SourceAvailability` | Writes of synchronous keys; in `check`, only while the source is cut off | These keys give up promise 5. |
 | 31 | `SynchronousWritesSurvive` | The fork of an epoch without a majority, for a write that a client first sees after that epoch's source has lost all disks | Of two sites, the sink is promoted in a cut and emptied, and then follows the former source again. It serves nothing of its own epoch. That epoch can return only by a restore or a rollback, which are overrides, or through a later fork, which is compared with all promised writes. `SynchronousKeysTest` has the case, and one before the loss that still fails. |
-| 32 | | A fork below the epoch that a site had promised when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. |
+| 32 | | A fork below the last one in a site's history when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. |
 
 ## Commands in the final phase
 

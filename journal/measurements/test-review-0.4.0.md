@@ -90,7 +90,7 @@ These changes followed, up to `b00e539d`:
 
 | Change | Verdict |
 |---|---|
-| `SynchronousWritesSurvive` exempts a fork below the epoch that a site had promised when a client first read an unacknowledged write there. | **Wider than its proof** (row 32), which assumes that the promised epoch forks. A read under a promise that never forks is exempt too. With the last forked epoch up to the promise instead, `SynchronousKeysTest` passes; no seeds were run, so the checker is unchanged. |
+| `SynchronousWritesSurvive` exempts a fork below the epoch that a site had promised when a client first read an unacknowledged write there. | **Wider than its proof** (row 32), which assumes that the promised epoch forks. A read under a promise that never forks is exempt too. With the last forked epoch up to the promise instead, `SynchronousKeysTest` passes; the checker now uses the last fork in the site's history, and the two seeds behind the row still pass. |
 | The test of 200 nodes has one replica per partition instead of five, and loses no zone. | **Weaker,** to fit a heap of 2 GiB. Only the tests of 40 nodes lose a zone now. Its bounds on idle traffic are tighter. |
 | `DurableLinearizableSource` attributes an acknowledgement to no write of an earlier epoch, and `SourceRecorder` records a fork without writes. | Corrections of the recorded history, not exemptions. |
 | `RecoveryRunbook` ignores a demoted site when it selects the source. | Accepted. It selects the target of commands and final checks. |

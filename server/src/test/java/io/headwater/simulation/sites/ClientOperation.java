@@ -83,8 +83,8 @@ final class ClientOperation implements Operation {
   /** The epoch in which a write was executed. */
   long executedEpoch;
 
-  /** The epoch that the partition had promised when the operation was executed. */
-  long promisedEpoch;
+  /** The last fork in the partition's history when the operation was executed. */
+  long forkedEpoch;
 
   /** By key: whether a source has committed this operation's change. */
   final BitSet committedKeys = new BitSet();
@@ -173,7 +173,7 @@ final class ClientOperation implements Operation {
         index ->
             keys.get(index)
                 .readValue(keyspace.getRecord(keys.get(index).key), keyspace::getRecord));
-    promisedEpoch = partitionLog.state.getPromise();
+    forkedEpoch = partitionLog.state.getLastForkedEpoch();
     if (kind != Kind.READ) {
       executedEpoch = keyspace.getEpoch();
     }

@@ -107,6 +107,10 @@ final class ReplicaState {
     return header.state().getQueueBytes();
   }
 
+  long getLastForkedEpoch() {
+    return getReplicationState().history.getLastEpoch();
+  }
+
   /** Returns the highest epoch that the partition has promised. */
   long getPromise() {
     return getReplicationState().epoch;

@@ -88,7 +88,7 @@ final class SynchronousWritesSurvive {
             .filter(write -> readRecord != null && Arrays.equals(write.record, readRecord))
             .findFirst()
             .filter(write -> write.site.equals(operation.partitionLog.site))
-            .ifPresent(write -> addWrite(partition, write, operation.promisedEpoch));
+            .ifPresent(write -> addWrite(partition, write, operation.forkedEpoch));
       }
     }
   }
