@@ -82,3 +82,19 @@ The adapted copies use two helpers. `promote_without_quorum` sends the original 
 | `drain_outlives_restarted_node` | The link has a delay of 0.4 s and is cut only once `draining` is true, because a switchover now probes first. A must still be the source then. |
 | `clients/failed_watch_leaves_exec_unguarded` | `EXECABORT` counts as an abort if that pipeline's `GET` succeeded. |
 | `clients/ioredis_retries_exec_without_watch` | `EXECABORT` counts as an abort. |
+
+## Release 0.4.0
+
+All 123 scripts ran at `6e7477e1`, with their trigger and default options, on a host with a load of 30 to 370. The adapted copies had not been kept, so they were written again from the tables above, and were not run against an earlier release.
+121 exited with 0. `redis_py_pipeline_repeats_writes` showed bug 62, which is the library's. 
+The 50 scripts of `takeover/`, `fullsync/` and `load/` ran again at `f36cd1ae`, and 49 exited with 0. The first writes of `leader_change_skips_adoption_wait` met a change of leader in three of four runs at a load above 100, so that its set-up failed.
+It passed in the fourth, and on idle CPUs. At `6e7477e1` it passed all three runs on the busy host; the difference was not explained.
+
+`stress/reconnecting_clients_never_recover` had no verdict, also on idle CPUs: it sends all requests to one node, balancing by load now moves most of that node's leaders, and its clients count `MOVED` as a failure.
+
+| Adaptation | Release 0.3.0 | `f36cd1ae` |
+|---|---|---|
+| `MOVED` counts as an answer | Exits with 1: 891 of 5,987 requests/s after 40 s | 5,970 of 5,968 requests/s in the first 5 s |
+| All keys in one slot, so that every request is a write | Exits with 0, so this copy proves nothing | 5,990 of 5,984 requests/s |
+
+`bin/headwater demo` passed at `f36cd1ae` with no wrong answer.

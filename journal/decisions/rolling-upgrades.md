@@ -15,4 +15,6 @@ So a value at any site implies that all sites supported it, and a format that cr
 | Where a node records the value | Its stored metadata, which is read before any partition opens | `identity.json`, as first planned, would be a second copy. |
 
 **Tests.** `node.RollingUpgradeTest` runs three simulated sites. `system.RollingUpgradeTest` compiles a second build, whose metadata log has another entry format from the next value on, and upgrades real processes under load.
-No release has a second value yet, so the partitions do not receive it; the first new format of theirs must add it to `SiteDirective`. The random simulation and `check` do not upgrade.
+No release has a second value yet, so the partitions do not receive it; the first new format of theirs must add it to `SiteDirective`.
+Every eleventh seed upgrades and downgrades nodes during its faults, and must finalize in the end; its two builds differ only in the versions that they offer.
+`check --upgrade-to` upgrades after its other faults. As one of them it would not work: they start nodes with the checker's own release, which cannot run after `upgrade finalize`.

@@ -44,8 +44,8 @@ The review read the removed lines of the checkers and the larger removals in tes
 
 ## Leads without a verdict
 
-- One warm-up failed with "Address already in use", because it releases its ports before it binds them. The node served normally.
-- By reading: if a sink was down for longer than `failover_max_lag` when the source was lost, its short silence makes the other sink's lag look too high.
+- One warm-up failed with "Address already in use", because it releases its ports before it binds them. The node served normally. Fixed: a bound socket now reserves each port.
+- By reading: if a sink was down for longer than `failover_max_lag` when the source was lost, its short silence makes the other sink's lag look too high. That holds only if it [starts that late](../decisions/automatic-failover.md#a-sink-that-was-down).
 
 ## Not tested
 

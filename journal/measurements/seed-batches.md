@@ -142,7 +142,40 @@ The target of 30,000 seeds on one commit **was not reached**: a seed took about 
 | 530002472 | Stall | A raise asked only the sites that were members when it began, and a forced addition had raised the majority since. It now asks the current members. |
 | 530010487 | Stall | A forced learner heard of its removal just before its fork, and became a source outside its own members, who refused every raise. It now stays a member. Only the seed shows that: a removal closes the connections, so the race is a few milliseconds wide, and no script hit it. |
 | 530010343 | Missing advice | The former relay hid that a sink refused its source, so the operator never ran `sink add`. With routing, a script gets that cause in `status`. |
-| 530010361 | Simulated operator | It spent 10 s on each refused `promote`, and its 90 s ended before the two resets that `status` asked for. Unchanged. |
+| 530010361 | Simulated operator | After each `lost-writes discard` it began again with the unforced `promote`s, whose refusals take 10 s each, and so exceeded its 90 s. It now repeats the forced command. With only that change, the seed passes at `ce7a5de1`. |
 | 630014093 | False alarm | Both sinks lost all disks after a failover, and granted the former source a lease. Its successor no longer existed, so no two sites wrote at once. `ExclusiveWriters` now ignores an emptied successor. |
 | 630014119 | False alarm | `SynchronousWritesSurvive` took a read of a write that `lost-writes apply` had repeated for a read of its original. `b918e09c` matches the last such write. The seed then passes. |
-| 632000064 | **Open** | `TimelyFailover`, in a last chunk of 160 seeds at `da1607c2`. Nothing reaches the source. One sink agrees to a failover after 11.6 s, and the other, of three nodes, has not by 15 s. Suspects: its abstention for a busy link, and a new coordinator, which restarts the timeout. |
+| 632000064 | Late failover | A sink's [coordinator changed](../decisions/automatic-failover.md#a-sinks-coordinator-changes), which restarted the timeout. Fixed. |
+
+## Release 0.4.0
+
+The target of 30,000 seeds **was not reached**. A seed takes 3.3 CPU-seconds on the shared host, so the target needs 28 core-hours. The batches ran at the lowest priority beside other tests, and got two to six cores.
+
+A profile of the running batch has no item to remove: the compiler takes 14%, the link's codec 12%, the checkers and the simulated operator 10%, JSON 8%, the store 8%, and the rest is spread over the server.
+Skipping the codec or the JSON would weaken each seed. `scripts/simulate` now uses huge pages and compact object headers, whose gain could not be told from the host's noise.
+
+| Build | First seeds, plus 100,000,000 per range | Completed | From range 5 | Failed |
+|---|---|--:|--:|--:|
+| Before `034337eb` | 41000000 | 208 | 42 | 0 |
+| `034337eb`, with an upgrade in every seed | 42000000 | 675 | 113 | 2 |
+| Before `974446d5` | 43000000, 43500000 | 695 | 279 | 2 |
+| `f36cd1ae` before a rebase | 50000000; more in range 5 | 988 | 496 | 3 |
+| `225992a5` before a rebase | 50001000; the same | 2,943 | 1,475 | 1 |
+| `75008489` | 50002000; the same | 1,830 | 916 | 1 |
+| All | | 7,339 | 3,321 | 9 |
+
+Every seed of range 5 has sink changes, restores and repeated promotions. Seeds that were running when a batch was stopped are not counted.
+Two of those **have no verdict** after 6 more CPU-minutes each: 750001045 and 750001087. They repair collections with some 50,000 writes under limits of one key per message, and their simulated time still advances.
+
+| Seed | Verdict | Cause and change |
+|---|---|---|
+| 642000052 | Needless `sink reset` | The admission of a new site withdrew the reconciliation of every sink that looked emptied. The model does that only after a reset. Fixed; `LearnerAdmissionTest` failed before. A first fix, for sites that had never voted, did nothing: the rule runs again after it has stored the admission. |
+| 543000028 | Stall | A candidate returned to disks from before its fork. Its donors already followed that epoch and refused each copy, so `promote` there only waited. `status` now asks for a promotion, and `promote` starts another. `SlowDonorTest` failed before. |
+| 560502112 | **Open** stall | Of two sites, the source returned to disks from during a `sink reset --force`, and raised its epoch to the same one again. The emptied sink reports a position that the source has lost. The source stops and resumes serving seven times a second, and never refills it. `InterruptedResetTest` is the expected failure. |
+| 542000014 | False alarm | Row 31 of [the exemptions](../decisions/checker-exemptions.md) |
+| 743000084, 50000019 | False alarm | Row 32 |
+| 450000049 | False alarm | Two deletes removed the same record in two epochs, and the first, which was lost, got the second's acknowledgement. A match now needs the operation's epoch. |
+| 150001024 | False alarm | One batch held a fork without a write and the next promise, so the recorder missed the fork. |
+| 150000069 | Simulated operator | A status showed a demoted site whose partitions still accepted writes, and the operator took it for the source. |
+
+Each fixed seed but 542000014 was replayed on its own build with only its change, and passed. That one has a scripted test instead.
