@@ -32,4 +32,4 @@ Neither had a wrong answer, and all sites were equal. Neither is valid.
 | Options | Cores | Catch-up | Missed conditions |
 |---|--:|--:|---|
 | `--keys 150000 --node-memory 1280MiB` | 8 | 20 s after a cut of 120 s | Write p99 143 ms; read p99 83 ms |
-| Those of the [fullsync under load](../decisions/catch-up-progress.md#results), and `--node-memory 1GiB` | 4 | 40 s after 90 s | Write p99 266 ms; read p99 193 ms; a queue of 1.9 MB against a bound of 0.72 MB, not diagnosed |
+| Those of the [fullsync under load](../decisions/catch-up-progress.md#results), and `--node-memory 1GiB` | 4 | 40 s after 90 s | Write p99 266 ms; read p99 193 ms; a queue of 1.9 MB against a bound of 0.72 MB, only in the first second after the preload. A second run stayed within it. |
