@@ -20,7 +20,7 @@ All runs used commit `d69b1aa3` and seed 1. Up to three ran at once on a machine
 
 One run with automatic failover and two with forwarding were stopped within their first three faults to free CPUs, and were not evaluated.
 
-The likely cause of all five failures is the lack of CPU, but only the forwarding run was repeated with enough of it. The run with 256 partitions needs an idle machine.
+The likely cause of all five failures is the lack of CPU, but only the forwarding run was repeated with enough of it. On the idle machine, a later run of `50c8d397` with 256 partitions and the default compiler started at once, and recovered from its first 26 faults, the switchover included, in 13 minutes. Its history is checked only at its end, which came after this entry.
 
 ## A committed switchover with an error reply
 
