@@ -3,7 +3,7 @@
 All runs used commit `d69b1aa3` and seed 1. Up to three ran at once on a machine with 32 cores and a load of 110 to 310. Where it was sampled, they had
 2 to 6 cores together, so a fault took up to five minutes, and most runs had to be shortened. "C1" means `-XX:TieredStopAtLevel=1`, which makes restarts cheaper.
 
-**No run lost a write or returned a wrong answer. No run with 256 partitions passed, and no configuration but automatic failover completed its full list of faults in one run.**
+**No run lost a write or returned a wrong answer. Under that load, no run with 256 partitions passed, and no configuration but automatic failover completed its full list of faults in one run.**
 
 | Configuration | Compiler | Faults completed | Result |
 |---|---|---|---|
@@ -20,7 +20,9 @@ All runs used commit `d69b1aa3` and seed 1. Up to three ran at once on a machine
 
 One run with automatic failover and two with forwarding were stopped within their first three faults to free CPUs, and were not evaluated.
 
-The likely cause of all five failures is the lack of CPU, but only the forwarding run was repeated with enough of it. On the idle machine, a later run of `50c8d397` with 256 partitions and the default compiler started at once, and recovered from its first 26 faults, the switchover included, in 13 minutes. Its history is checked only at its end, which came after this entry.
+The likely cause of all five failures is the lack of CPU, but only the forwarding run was repeated with enough of it.
+
+**On the idle machine, a later run of `50c8d397` with 256 partitions and the default compiler passed all 33 faults,** in 979 s and with 1.7 million operations.
 
 ## A committed switchover with an error reply
 

@@ -98,7 +98,8 @@ The promoted site then carried 300,000 writes/s for 50 s, with all 1.5 million r
 - **The catch-up** is within 1.2 times the link's limit for its bytes, so the goal of 150 s needs fewer bytes. The other 31 s are the start and the tail. Shares of the link in proportion to a node's backlog would shorten the tail.
 - **Read p99 of 10 ms** was met in no window. The tunnels have a part in that, but the nodes alone had 39 ms in the catch-up, with 5 threads waiting for 7 cores.
   A repair keeps [half of its minimum rate](../decisions/catch-up-control.md) on such a node, which trades latency for catch-up time. More cores per node were not tried.
-- The warm-up timed out on 8 of 120 nodes, which then served normally. It is not diagnosed.
+- The warm-up timed out on 8 of 120 nodes, which then served normally. A lost request in the server was the first guess. A heap dump of a reproduction (2 of 96 starts) showed none:
+  the warm-up's client waited for `PONG`, and a scratch node that was still loading had answered `PING` with an error. It now uses `ECHO`.
 
 # Before it: 15 nodes with data beyond memory
 

@@ -24,8 +24,13 @@ final class WarmUpClient {
   private static final int MAX_FIELD_COUNT = 200;
   private static final Duration PIPELINE_INTERVAL = Duration.ofMillis(2);
 
-  /** The reply to the last command of each pipeline, so that the others need no parser. */
-  private static final byte[] LAST_REPLY = "+PONG\r\n".getBytes(US_ASCII);
+  /**
+   * Each pipeline ends with an {@code ECHO} of this, so that the other replies need no parser.
+   * {@code PING} would get an error while the node is loading.
+   */
+  private static final String END_MARKER = "end-of-pipeline";
+
+  private static final byte[] LAST_REPLY = (END_MARKER + "\r\n").getBytes(US_ASCII);
 
   private final Socket socket;
   private final int index;
@@ -134,7 +139,7 @@ final class WarmUpClient {
   }
 
   private void exchangePipeline() {
-    addRequest("PING");
+    addRequest("ECHO", END_MARKER);
     try {
       socket.getOutputStream().write(requests.toString().getBytes(US_ASCII));
       requests.setLength(0);

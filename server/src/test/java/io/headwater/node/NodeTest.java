@@ -18,6 +18,7 @@ import io.headwater.wal.MappedHighWaterMark;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -103,6 +105,25 @@ class NodeTest {
         .until(() -> sendCommand(reads).contains("value") && node.getCore().isReady());
 
     assertThat(directory.resolve("a-1/warm-up")).doesNotExist();
+  }
+
+  @Test
+  void warmUpClientFinishesItsPipelineAtALoadingNode() throws IOException {
+    Node node = startNode("a-1");
+    assertThat(sendCommand("PING")).startsWith("-LOADING");
+    int port = Address.parse(getAddress("a-1/client")).port();
+    var client = new WarmUpClient(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1);
+    var pipelineCount = new AtomicLong();
+    try {
+      assertThat(
+              CompletableFuture.runAsync(
+                  () ->
+                      client.sendRequests(
+                          node.getCore()::getTopology, () -> pipelineCount.getAndIncrement() == 0)))
+          .succeedsWithin(TIMEOUT);
+    } finally {
+      client.close();
+    }
   }
 
   @Test
