@@ -9,7 +9,10 @@ import io.headwater.binary.MalformedDataException;
  * (journal/decisions/rolling-upgrades.md).
  */
 public record ClusterVersionRange(int lowest, int highest) {
-  public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(1, 1);
+  /** The lowest value at which a node may write the formats that release 0.4.0 cannot read. */
+  public static final int RELEASE_0_5 = 2;
+
+  public static final ClusterVersionRange SUPPORTED = new ClusterVersionRange(1, 2);
 
   public static ClusterVersionRange readFrom(ByteReader reader) {
     return new ClusterVersionRange(reader.readVarintAsInt(), reader.readVarintAsInt());

@@ -56,11 +56,11 @@ class IncompatibleReleaseTest {
     assertThat(sendHandshake(addresses.peer().toString(), "HWPR\5\1\2" + peerFields)).isEmpty();
     assertThat(
             List.of(
-                sendHandshake(addresses.link().toString(), "HWLK\5\2\3" + linkFields),
-                sendHandshake(addresses.peer().toString(), "HWPR\5\2\3" + peerFields)))
+                sendHandshake(addresses.link().toString(), "HWLK\5\3\4" + linkFields),
+                sendHandshake(addresses.peer().toString(), "HWPR\5\3\4" + peerFields)))
         .allSatisfy(
-            refusal -> assertThat(refusal).contains("cluster_version 2 to 3", "supports 1 to 1"));
-    assertThat(deployment.getStatus("a-1").clusterVersion()).isOne();
+            refusal -> assertThat(refusal).contains("cluster_version 3 to 4", "supports 2 to 2"));
+    assertThat(deployment.getStatus("a-1").clusterVersion()).isEqualTo(2);
   }
 
   @Test

@@ -17,7 +17,7 @@ class RollingUpgradeTest {
   private static final int OLD_VERSION = OLD_BUILD.highest();
   private static final int NEW_VERSION = OLD_VERSION + 1;
   private static final ClusterVersionRange NEW_BUILD =
-      new ClusterVersionRange(OLD_VERSION, NEW_VERSION);
+      new ClusterVersionRange(OLD_BUILD.lowest(), NEW_VERSION);
 
   private final CoreDeployment deployment = CoreDeployment.startThreeSites(1);
   private final List<String> nodes = List.copyOf(deployment.hosts.keySet());
@@ -69,7 +69,7 @@ class RollingUpgradeTest {
 
     reinstallSite("c", OLD_BUILD);
     deployment.waitForStatus("a-1", RollingUpgradeTest::hasRefusedLink);
-    assertThat(deployment.getStatus("c-1").clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(deployment.getStatus("c-1").clusterVersion()).isEqualTo(OLD_BUILD.lowest());
 
     reinstallSite("c", NEW_BUILD);
     deployment.waitForStatus("c-1", status -> status.clusterVersion() == NEW_VERSION);

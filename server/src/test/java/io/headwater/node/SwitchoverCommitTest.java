@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import static io.headwater.transport.ClusterVersionRange.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
@@ -24,9 +25,11 @@ class SwitchoverCommitTest {
     var partition = sites.deployment.getCore("a-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(partition).epoch;
     var draining =
-        new SiteDirective(100, epoch, "a", epoch, true, false, true, List.of(), List.of());
+        new SiteDirective(
+            100, SUPPORTED.highest(), epoch, "a", epoch, true, false, true, List.of(), List.of());
     var committed =
-        new SiteDirective(101, epoch + 1, "b", 0, false, false, true, List.of(), List.of());
+        new SiteDirective(
+            101, SUPPORTED.highest(), epoch + 1, "b", 0, false, false, true, List.of(), List.of());
     var readCount = new AtomicInteger();
 
     Failure failure =
@@ -47,7 +50,8 @@ class SwitchoverCommitTest {
     var source = sites.deployment.getCore("b-1").findPartition(0);
     long epoch = SourceSessions.getLeaderState(source).epoch;
     var committed =
-        new SiteDirective(101, epoch + 1, "c", 0, false, false, true, List.of(), List.of());
+        new SiteDirective(
+            101, SUPPORTED.highest(), epoch + 1, "c", 0, false, false, true, List.of(), List.of());
     SourceSessions.replaceDirectiveOfAdmission(source, committed);
 
     var _ = sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, false);

@@ -126,6 +126,7 @@ public record SiteMetadata(
   public SiteDirective toDirective() {
     return new SiteDirective(
         revision,
+        clusterVersion,
         epoch(),
         sourceSite(),
         epochs.sourceSinceEpoch(),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Each partition also keeps its own promise, and ignores a directive with a lower one.
  *
  * @param revision rises with each decision, so a lower one is stale
+ * @param clusterVersion the site's {@code cluster_version}, which all sites support
  * @param epoch the highest epoch that the site has promised, or {@code Epochs.NONE}
  * @param sourceSite the candidate or source of {@code epoch}
  * @param sourceSinceEpoch if this site is the source, the epoch in which it became that; otherwise
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SiteDirective(
     long revision,
+    int clusterVersion,
     long epoch,
     String sourceSite,
     long sourceSinceEpoch,

@@ -17,7 +17,7 @@ import java.util.Set;
 final class RollingUpgrade {
   private static final ClusterVersionRange OLD_BUILD = ClusterVersionRange.SUPPORTED;
   private static final ClusterVersionRange NEW_BUILD =
-      new ClusterVersionRange(OLD_BUILD.highest(), OLD_BUILD.highest() + 1);
+      new ClusterVersionRange(OLD_BUILD.lowest(), OLD_BUILD.highest() + 1);
 
   private final Deployment deployment;
   private final Set<String> upgradedHosts = new HashSet<>();
