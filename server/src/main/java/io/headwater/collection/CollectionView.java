@@ -93,13 +93,24 @@ public abstract sealed class CollectionView permits PackedCollection, PageTree {
     return countEntriesBelow(new SortKey(prefix, SortKey.NO_MEMBER));
   }
 
-  /** Like {@link #countScoresBelow}, for the members of a sorted set whose scores are all equal. */
+  /** Like {@link #countScoresBelow}, for a sorted set whose members ascend with their indexes. */
   public final int countMembersBelow(byte[] member, boolean inclusive) {
-    if (getCount() == 0) {
-      return 0;
-    }
     byte[] bound = inclusive ? Arrays.copyOf(member, member.length + 1) : member;
-    return countEntriesBelow(new SortKey(EntryOrder.encodeScore(getScore(0)), bound));
+    int low = 0;
+    int high = getCount();
+    if (high > 0 && getScore(0) == getScore(high - 1)) {
+      // One descent of a page tree, instead of one per comparison.
+      return countEntriesBelow(new SortKey(EntryOrder.encodeScore(getScore(0)), bound));
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareMember(middle, bound) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   final int countEntriesBelow(SortKey key) {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  */
 final class PagedCommands {
   static final List<String> KEYS =
-      List.of("{k}h1", "{k}h2", "{k}l1", "{k}l2", "{k}t1", "{k}t2", "{k}z1", "{k}z2", "{k}x1");
+      List.of("{k}h1", "{k}h2", "{k}l1", "{k}l2", "{k}t1", "{k}t2", "{k}z1", "{k}z2", "{k}x1", "{k}y1");
 
   private static final List<String> TEMPLATES =
       Pattern.compile("[;\\n]")
@@ -40,6 +40,8 @@ final class PagedCommands {
               zunionstore Z 2 Z T aggregate max; zinterstore Z 2 Z Z; zdiffstore Z 2 Z T; zinter 2 T Z withscores
               zdiff 2 Z Z; zrangestore Z Z INDEX INDEX; zscan Z 0 count 1000000 match *2 noscores
               zadd X * 0 MEMBER; zlexcount X [MEMBER (MEMBER; zrangebylex X (MEMBER [MEMBER; zremrangebylex X [MEMBER [MEMBER
+              zadd Y * RISING PADDED; zadd Y * RISING PADDED; zlexcount Y [PADDED (PADDED; zrangebylex Y (PADDED [PADDED
+              zrevrangebylex Y [PADDED - limit COUNT COUNT; zremrangebylex Y [PADDED (PADDED; zremrangebylex Y (PADDED +
               copy H H replace; copy L L replace; copy T T replace; copy Z Z replace; rename H H; rename L L
               renamenx T T; rename Z Z; pexpireat KEY 5000000000000; pexpiretime KEY; persist KEY; type KEY; del KEY
               """)
@@ -90,6 +92,10 @@ final class PagedCommands {
     return switch (word) {
       case "H", "L", "T", "Z" -> "{k}" + word.toLowerCase(Locale.ROOT) + random.nextInt(1, 3);
       case "X" -> "{k}x1";
+      case "Y" -> "{k}y1";
+      // Valkey's lexicographic ranges are deterministic only if members ascend with their scores.
+      case "RISING" -> "" + nextMember / 3;
+      case "PADDED" -> padding + "%06d".formatted(nextMember);
       case "KEY" -> KEYS.get(random.nextInt(KEYS.size()));
       case "MEMBER" -> padding + nextMember;
       case "VALUE" -> random.nextInt(memberCount) < 3 ? "v".repeat(9000) : "" + drawCount();

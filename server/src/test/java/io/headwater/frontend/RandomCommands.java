@@ -59,6 +59,8 @@ final class RandomCommands {
               zrangebyscore Z BOUND BOUND [withscores] [limit OFFSET INT]; zcount Z BOUND BOUND
               zrevrangebyscore Z BOUND BOUND [withscores] [limit OFFSET INT]; zremrangebyrank Z INT INT
               zremrangebyscore Z BOUND BOUND; zadd LEXKEY 0 MEMBER 0 MEMBER; zlexcount LEXKEY LEX LEX
+              zadd {k}rising 1 a 2 ab 2 b 3 c 4 d; zlexcount {k}rising LEX LEX; zremrangebylex {k}rising LEX LEX
+              zrange {k}rising LEX LEX bylex [rev]
               zrange LEXKEY LEX LEX bylex [rev] [limit OFFSET INT] [withscores]; zrangebylex LEXKEY LEX LEX [limit OFFSET INT]
               zrevrangebylex LEXKEY LEX LEX; zremrangebylex LEXKEY LEX LEX; zdiffstore Z 2 Z INPUT
               zunionstore Z 2 INPUT INPUT [weights SMALL SMALL] [aggregate AGGREGATE]; zunionstore Z SMALL Z Z
