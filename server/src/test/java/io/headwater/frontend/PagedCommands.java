@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
  */
 final class PagedCommands {
   static final List<String> KEYS =
-      List.of("{k}h1", "{k}h2", "{k}l1", "{k}l2", "{k}t1", "{k}t2", "{k}z1", "{k}z2", "{k}x1", "{k}y1");
+      List.of(
+          "{k}h1", "{k}h2", "{k}l1", "{k}l2", "{k}t1", "{k}t2", "{k}z1", "{k}z2", "{k}x1", "{k}y1");
 
   private static final List<String> TEMPLATES =
       Pattern.compile("[;\\n]")

@@ -70,6 +70,19 @@ class DataLossTest {
   }
 
   @Test
+  void sinkWithAnUnavailablePartitionDoesNotCountAsEmpty() {
+    startWithReplicationFactor(3, 1);
+    deployment.writeKey("a-1", findKeyLedBy("b-3"));
+    deployment.waitUntilStreaming("a-1");
+    deployment.crashNode("b-3");
+
+    wipeNodes("a-1", "a-2", "a-3");
+
+    assertThatThrownBy(() -> createSite("a-1", false))
+        .hasMessageContaining("b cannot count all its keys");
+  }
+
+  @Test
   void interruptedCreationCanBeRepeatedAfterClientsHaveWritten() {
     deployment =
         new CoreDeployment(

@@ -10,7 +10,9 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.status.RemoteKeyCounts;
+import io.headwater.cluster.status.RemoteKeyCounts.KeyCount;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.LoadingCause;
@@ -18,6 +20,7 @@ import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,18 +44,21 @@ public final class SiteCreation {
   private final StatusCollector collector;
   private final CallClient calls;
   private final RemoteKeyCounts keyCounts;
+  private final SiteQueries queries;
 
   SiteCreation(
       ControlContext context,
       MetadataClient metadata,
       StatusCollector collector,
       CallClient calls,
-      RemoteKeyCounts keyCounts) {
+      RemoteKeyCounts keyCounts,
+      SiteQueries queries) {
     this.context = context;
     this.metadata = metadata;
     this.collector = collector;
     this.calls = calls;
     this.keyCounts = keyCounts;
+    this.queries = queries;
   }
 
   /**
@@ -121,15 +127,37 @@ public final class SiteCreation {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /** A site that does not answer may not be installed yet. It keeps whatever it holds. */
   private CompletableFuture<?> requireEmptySite(String site) {
+    return context
+        .pollUntil(
+            () -> countKeys(site),
+            count -> count.isEmpty() || count.get().exact() || count.get().value() > 0,
+            context.computeDeadline(ControlContext.TRANSIENT_STATE_TIMEOUT))
+        .thenAccept(answer -> answer.ifPresent(count -> requireNoKeys(site, count)));
+  }
+
+  /** A site that has never promised an epoch needs no partition leaders to know that it is new. */
+  private CompletableFuture<Optional<KeyCount>> countKeys(String site) {
     return keyCounts
         .countKeys(site)
-        .thenAccept(
-            count -> {
-              if (count.value() > 0) {
-                throw createRefusal("%s holds %d keys".formatted(site, count.value()));
-              }
-            });
+        .thenCombine(
+            queries.requestReport(site),
+            (count, report) ->
+                report.isPresent() && report.get().getPromise() == Epochs.NONE
+                    ? count.map(lowerBound -> new KeyCount(lowerBound.value(), true))
+                    : count);
+  }
+
+  private static void requireNoKeys(String site, KeyCount count) {
+    if (count.value() > 0) {
+      throw createRefusal("%s holds %d keys".formatted(site, count.value()));
+    } else if (!count.exact()) {
+      throw new OperationException(
+          REFUSED,
+          "%s cannot count all its keys, so the deployment may not be new; repeat this once its status shows no unavailable partition, or add --force"
+              .formatted(site));
+    }
   }
 
   private static OperationException createRefusal(String cause) {

@@ -20,6 +20,7 @@ import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.sites.SiteReport;
 import io.headwater.cluster.status.HotKeyCollector;
 import io.headwater.cluster.status.RemoteKeyCounts;
+import io.headwater.cluster.status.RemoteKeyCounts.KeyCount;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
@@ -161,7 +162,7 @@ public final class SiteOperations {
   }
 
   public SiteCreation getCreation() {
-    return new SiteCreation(context, metadata, collector, calls, keyCounts);
+    return new SiteCreation(context, metadata, collector, calls, keyCounts, queries);
   }
 
   /** See {@link StatusCollector#setStatusListener}. */
@@ -276,7 +277,7 @@ public final class SiteOperations {
             (sinkCount, statuses) ->
                 new SinkReset(
                     sink,
-                    sinkCount.exact() ? sinkCount.value() : null,
+                    sinkCount.filter(KeyCount::exact).map(KeyCount::value).orElse(null),
                     report.resultNow().orElse(null),
                     statuses.stream().map(TakeoverStatus::replication).toList()));
   }

@@ -47,6 +47,10 @@ public final class GroupCounts {
     return nonzeroGroups;
   }
 
+  public long getCount(int group) {
+    return counts[group];
+  }
+
   public long computeSum() {
     return Arrays.stream(counts).sum();
   }

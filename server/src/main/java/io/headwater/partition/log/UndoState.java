@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups those whose reads return a key's {@link UndoRow}, if it has one
  * @param rollbackGroups those of {@code groups} whose records are being restored from their rows
  * @param firstVersion at or below the version of every unpublished change
- * @param addedKeyCounts the number of records minus the number of published records
+ * @param addedKeyCounts the number of stored keys minus the number of published keys
  * @param table the table that holds the rows
  */
 public record UndoState(
@@ -62,7 +62,7 @@ public record UndoState(
         groups | SlotGroups.createMask(key.getSlotGroup()),
         rollbackGroups,
         Version.min(firstVersion, next.version()),
-        addedKeyCounts.addCount(key.getSlotGroup(), countRecords(next) - countRecords(previous)),
+        addedKeyCounts.addCount(key.getSlotGroup(), countAddedKeys(key, previous, next)),
         table);
   }
 
@@ -73,7 +73,7 @@ public record UndoState(
         groups,
         rollbackGroups,
         firstVersion,
-        addedKeyCounts.addCount(key.getSlotGroup(), countRecords(restored) - countRecords(current)),
+        addedKeyCounts.addCount(key.getSlotGroup(), countAddedKeys(key, current, restored)),
         table);
   }
 
@@ -97,7 +97,13 @@ public record UndoState(
             table);
   }
 
-  public static int countRecords(@Nullable KeyMetadata metadata) {
+  /** Returns by how much a change alters the key count, which omits sub-rows such as pages. */
+  public static int countAddedKeys(
+      Key key, @Nullable KeyMetadata previous, @Nullable KeyMetadata next) {
+    return key.hasSuffix() ? 0 : countRecords(next) - countRecords(previous);
+  }
+
+  private static int countRecords(@Nullable KeyMetadata metadata) {
     return metadata == null || metadata.isTombstone() ? 0 : 1;
   }
 }

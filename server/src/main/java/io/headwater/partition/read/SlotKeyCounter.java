@@ -1,10 +1,14 @@
 package io.headwater.partition.read;
 
+import io.headwater.partition.log.GroupCounts;
+import io.headwater.partition.log.StoreHeader;
+import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.LeafRange;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Slots;
+import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import java.util.BitSet;
 import java.util.Map;
@@ -14,9 +18,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 
 /**
- * Counts the keys of slots. The hash tree has the count of each slot group, which is one slot with
- * 256 or more partitions. Otherwise a scan of the group's first keys, which are in the order of
- * their hashes, divides the count among its slots.
+ * Counts the published keys of slots. The hash tree has the count of each slot group, which is one
+ * slot with 256 or more partitions. Otherwise a scan of the group's first keys, which are in the
+ * order of their hashes, divides the count among its slots.
  */
 public final class SlotKeyCounter {
   /** Larger slots get an estimate with a standard error of 6%. */
@@ -65,9 +69,11 @@ public final class SlotKeyCounter {
       throw new IllegalStateException("the replica has no leader or lacks its data");
     }
     long[] counts = new long[Key.SLOT_GROUP_COUNT];
+    GroupCounts unpublished = replica.getAppliedState().undo().addedKeyCounts();
     for (int group = 0; group < counts.length; group++) {
       counts[group] =
-          replica.getStore().summarizeLeaves(LeafRange.getSlotGroupLeaves(group)).keyCount();
+          replica.getStore().summarizeLeaves(LeafRange.getSlotGroupLeaves(group)).keyCount()
+              - unpublished.getCount(group);
     }
     return counts;
   }
@@ -77,7 +83,10 @@ public final class SlotKeyCounter {
       return Map.of(slots[0], keyCount);
     }
     var sample = new Sample(SCANNED_ROWS_PER_SLOT * slots.length);
-    store.scanMetadata(LeafRange.getSlotGroupLeaves(slots[0] % Key.SLOT_GROUP_COUNT), sample);
+    try (PartitionSnapshot snapshot = store.openSnapshot()) {
+      PublishedView.createView(snapshot, StoreHeader.decodeHeader(snapshot.readHeader()).state())
+          .scanMetadata(LeafRange.getSlotGroupLeaves(slots[0] % Key.SLOT_GROUP_COUNT), sample);
+    }
     if (sample.remainingRowCount == 0) {
       long sampledCount = sample.counts.values().stream().mapToLong(count -> count).sum();
       for (int slot : slots) {

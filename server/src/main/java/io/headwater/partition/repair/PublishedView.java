@@ -75,8 +75,8 @@ public final class PublishedView implements PartitionView {
           (key, value) -> {
             WorkMeter.chargeWork(KEY_LOOKUP_UNITS);
             keyCount[0] +=
-                UndoState.countRecords(undo.table().decodeRow(value).metadata())
-                    - UndoState.countRecords(snapshot.getMetadata(key));
+                UndoState.countAddedKeys(
+                    key, snapshot.getMetadata(key), undo.table().decodeRow(value).metadata());
             return true;
           });
     }
