@@ -205,7 +205,7 @@ public final class RespServer implements AutoCloseable {
     channel.pipeline().addLast(connection);
     drainer.addConnection(connection);
     channel.closeFuture().addListener(_ -> metrics.addConnections(-1));
-    if (metrics.addConnections(1) > maxConnectionCount) {
+    if (metrics.addConnections(1) + metrics.getBusyClosedConnectionCount() > maxConnectionCount) {
       metrics.addCount(Counter.CONNECTIONS_REJECTED, 1);
       connection.closeWithError("ERR max number of clients reached");
     } else {

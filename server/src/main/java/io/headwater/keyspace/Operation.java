@@ -47,9 +47,17 @@ public interface Operation {
 
   /**
    * Tells that the operation is large or follows a large one, so that its delay says nothing about
-   * the partition. Called on the partition's scheduler; must not block.
+   * the partition. Called on any thread; must not block.
    */
   default void onDeferred() {}
+
+  /**
+   * Returns whether no client awaits the result. A queue then fails the operation with {@link
+   * Failure#OVERLOADED}, so that it costs neither work nor memory. Thread-safe.
+   */
+  default boolean isAbandoned() {
+    return false;
+  }
 
   /**
    * Tells that this site has finished the operation, whose outcome now waits for a sink. Called on

@@ -6,12 +6,17 @@ import java.util.SequencedSet;
 /**
  * Bounds the heap that many partitions hold for one purpose. Each account has a share of its own,
  * so small work never waits for large work. Bytes beyond the shares come from a pool, in the order
- * of the requests. A request above the pool's size is granted once the pool is unused. Thread-safe.
+ * of the requests. A request above the pool's size is granted once the pool is unused.
+ *
+ * <p>An account may charge more than it has reserved. If it has overtaken a waiting request by its
+ * share, those bytes delay no request, which could otherwise wait for ever. Thread-safe.
  */
 public final class HeapBudget {
   private final long poolBytes;
   private final long accountShareBytes;
   private final SequencedSet<Account> waitingAccounts = new LinkedHashSet<>();
+
+  /** The bytes beyond the shares, except those of overtaking accounts. */
   private long pooledBytes;
 
   public HeapBudget(long poolBytes, long shareBytes) {
@@ -44,6 +49,9 @@ public final class HeapBudget {
     private Runnable grantListener = () -> {};
     private boolean closed;
 
+    /** Whether its last reservation fitted its share, and was granted while others waited. */
+    private boolean overtaking;
+
     private Account(long shareBytes) {
       this.shareBytes = shareBytes;
     }
@@ -71,7 +79,7 @@ public final class HeapBudget {
         }
         cancelReservation();
         if (isAvailable(bytes)) {
-          setBytes(chargedBytes, bytes);
+          reserveBytes(bytes);
           return true;
         }
         requestedBytes = bytes;
@@ -147,16 +155,27 @@ public final class HeapBudget {
     }
 
     private void grantReservation() {
-      setBytes(chargedBytes, requestedBytes);
+      reserveBytes(requestedBytes);
       grantListener.run();
+    }
+
+    private void reserveBytes(long bytes) {
+      pooledBytes -= getPooledBytes();
+      overtaking = fitsShare(bytes) && !waitingAccounts.isEmpty();
+      pooledBytes += getPooledBytes();
+      setBytes(chargedBytes, bytes);
+    }
+
+    private long getPooledBytes() {
+      return overtaking ? 0 : getExcessBytes(chargedBytes + reservedBytes);
     }
 
     private void setBytes(long charged, long reserved) {
       if (!closed) {
-        pooledBytes +=
-            getExcessBytes(charged + reserved) - getExcessBytes(chargedBytes + reservedBytes);
+        pooledBytes -= getPooledBytes();
         chargedBytes = charged;
         reservedBytes = reserved;
+        pooledBytes += getPooledBytes();
       }
     }
 

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
 import io.headwater.frontend.connection.ClientErrors;
+import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.Operation;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No request waits without a limit for an overloaded node. */
 class OverloadTest {
+  private static final int MAX_CONNECTION_COUNT = 200;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final String READ_TIMEOUT = "-" + ClientErrors.READ_TIMEOUT_ERROR;
   private static final String WRITE_TIMEOUT = "-" + ClientErrors.WRITE_TIMEOUT_ERROR;
@@ -29,7 +32,16 @@ class OverloadTest {
   private final TestServer server =
       new TestServer(
           new ClientLimits(
-              200, 1 << 20, 100, 50, 8 << 20, 64 << 20, TIMEOUT, TIMEOUT, false, TIMEOUT));
+              MAX_CONNECTION_COUNT,
+              1 << 20,
+              100,
+              50,
+              8 << 20,
+              64 << 20,
+              TIMEOUT,
+              TIMEOUT,
+              false,
+              TIMEOUT));
 
   @Test
   void requestsThatWaitInAPartitionTimeOutAndDoNotStart() throws IOException {
@@ -197,6 +209,64 @@ class OverloadTest {
 
     client.callCommand("EVAL redis.call('publish','news','late') 0");
     assertThat(subscriber.readReplies(1).getFirst()).contains("late");
+  }
+
+  @Test
+  void resetAbandonsAReadButNoWriteThatIsInItsTurn() throws IOException {
+    WireClient client = server.connectClient();
+    Operation read = holdCommand(client, "GET a").operation();
+    Operation write = holdCommand(client, "SET b 1").operation();
+    assertThat(read.isAbandoned()).isFalse();
+
+    resetConnection(client);
+
+    await().until(read::isAbandoned);
+    assertThat(write.isAbandoned()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET a", "SET a 1"})
+  void endOfInputAbandonsACommandThatKeepsWaitingForLargeOnes(String command) throws IOException {
+    try (var defaultServer = new TestServer()) {
+      WireClient client = defaultServer.connectClient();
+      defaultServer.service.holding = true;
+      client.sendCommands(command);
+      Operation operation = defaultServer.service.takeSubmission().operation();
+      operation.onDeferred();
+
+      client.socket.shutdownOutput();
+
+      await().until(operation::isAbandoned);
+      operation.onFailure(Failure.OVERLOADED);
+      assertThat(client.readReplies(1)).containsExactly("-" + ClientErrors.CLOSING_ERROR);
+    }
+  }
+
+  @Test
+  void closedConnectionCountsTowardTheLimitUntilItsWorkEnds() throws IOException {
+    server.service.holding = true;
+    for (int index = 0; index < MAX_CONNECTION_COUNT; index++) {
+      WireClient client = server.connectClient();
+      client.sendCommands("GET a");
+      int submissionCount = index + 1;
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> server.service.heldSubmissions.size() == submissionCount);
+      resetConnection(client);
+    }
+    await().until(() -> server.metrics.getBusyClosedConnectionCount() == MAX_CONNECTION_COUNT);
+
+    assertThat(server.connectClient().readReplies(1))
+        .containsExactly("-ERR max number of clients reached");
+
+    server.service.heldSubmissions.forEach(server.service::completeSubmission);
+    await().until(() -> server.metrics.getBusyClosedConnectionCount() == 0);
+    assertThat(server.connectClient().callCommands("PING")).containsExactly("+PONG");
+  }
+
+  private static void resetConnection(WireClient client) throws IOException {
+    client.socket.setSoLinger(true, 0);
+    client.close();
   }
 
   private MemoryService.Submission holdCommand(WireClient client, String command)

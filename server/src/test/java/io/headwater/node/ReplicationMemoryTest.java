@@ -8,14 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.partition.log.EntryCosts;
 import io.headwater.record.Key;
+import io.headwater.record.Records;
+import io.headwater.runtime.Clock;
 import io.headwater.runtime.RequestBudget;
+import io.headwater.storage.PartitionStore;
 import io.headwater.storage.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What replication keeps on the heap is bounded per node, whatever the number of partitions. */
 class ReplicationMemoryTest {
@@ -66,6 +72,45 @@ class ReplicationMemoryTest {
       assertThat(lease.getView().getRecord(new Key("key".getBytes(UTF_8)))).isEqualTo(SMALL_RECORD);
     }
     sites.assertConvergence();
+  }
+
+  /** A backlog of 1,000 changes is read on the partition's scheduler, and a longer one is not. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000})
+  void replayAfterARestartDoesNotWaitForTheWholePool(int keyCount) {
+    assertThat(measureReplayNanos(keyCount, /* restarted= */ true))
+        .isLessThan(2 * measureReplayNanos(keyCount, /* restarted= */ false));
+  }
+
+  /** Returns the simulated time from the first to the last key of 40 MB, with one large row. */
+  private static long measureReplayNanos(int keyCount, boolean restarted) {
+    var sites = new SitePair(128, "");
+    CoreDeployment deployment = sites.deployment;
+    int partition = deployment.getPartition("{slot}");
+    var random = new Random(1);
+    sites.runCut(
+        () -> {
+          for (String key : createKeys("{slot}", keyCount, 16)) {
+            byte[] value = new byte[key.startsWith("{slot}50x") ? 1 << 20 : 40_000_000 / keyCount];
+            random.nextBytes(value);
+            sites.writeKeys(
+                List.of(key), Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length));
+          }
+          if (restarted) {
+            sites.getStore("a-1", partition).flush(() -> {});
+            deployment.simulator.runFor(Duration.ofSeconds(1));
+            deployment.crashNode("a-1");
+            deployment.startNode("a-1");
+          }
+        });
+    PartitionStore sink = sites.getStore("b-1", partition);
+    deployment.simulator.runUntil(() -> sink.getKeyCount() > 0, CoreDeployment.TIMEOUT);
+    Clock clock = deployment.hosts.get("b-1").process.getClock();
+    long startNanos = clock.getNanoTime();
+    deployment.simulator.runUntil(() -> sink.getKeyCount() == keyCount, CoreDeployment.TIMEOUT);
+    long replayNanos = clock.getNanoTime() - startNanos;
+    sites.assertConvergence();
+    return replayNanos;
   }
 
   @Test

@@ -18,6 +18,7 @@ public final class TestOperation implements Operation {
   private boolean done;
   private Failure failure;
   private Version position;
+  private boolean abandoned;
 
   public TestOperation(List<Key> keys, Consumer<Keyspace> action) {
     this.keys = keys;
@@ -48,6 +49,15 @@ public final class TestOperation implements Operation {
   @Override
   public void onFailure(Failure cause) {
     completeOperation(cause);
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  public void markAbandoned() {
+    abandoned = true;
   }
 
   public int getRunCount() {

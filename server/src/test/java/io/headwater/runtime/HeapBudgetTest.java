@@ -28,6 +28,23 @@ class HeapBudgetTest {
   }
 
   @Test
+  void accountsThatOvertakeByTheirShareCannotStarveARequest() {
+    first.chargeBytes(50);
+    assertThat(second.tryReserve(500, () -> grants.add("second"))).isFalse();
+    assertThat(third.tryReserve(10, () -> grants.add("third"))).isTrue();
+    third.chargeBytes(200);
+    third.cancelReservation();
+    assertThat(third.tryReserve(10, () -> grants.add("third"))).isFalse();
+
+    first.releaseBytes(50);
+    assertThat(grants).containsExactly("second");
+
+    second.cancelReservation();
+    assertThat(grants).containsExactly("second", "third");
+    assertThat(first.tryCharge(20)).isFalse();
+  }
+
+  @Test
   void keepsEachShareAvailableWhileThePoolIsFull() {
     first.chargeBytes(500);
 

@@ -102,6 +102,7 @@ public final class ClientMetrics {
   }
 
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger busyClosedConnectionCount = new AtomicInteger();
   private final AtomicLong memoryBytes = new AtomicLong();
 
   /** The copies of published messages that no socket has accepted yet. */
@@ -146,6 +147,15 @@ public final class ClientMetrics {
   /** Returns a new account whose bytes count in {@link #getMemoryBytes}. */
   public MemoryAccount openAccount(ClientLimits limits) {
     return new MemoryAccount(limits, memoryBytes);
+  }
+
+  /** Returns the number of closed connections that their unfinished work keeps on the heap. */
+  public int getBusyClosedConnectionCount() {
+    return busyClosedConnectionCount.get();
+  }
+
+  void addBusyClosedConnections(int count) {
+    busyClosedConnectionCount.addAndGet(count);
   }
 
   /** Returns the new number of connections. */

@@ -34,6 +34,9 @@ public interface Connection {
   /** Returns whether the client or the node is closing the connection. Thread-safe. */
   boolean isEnding();
 
+  /** Returns whether the client has closed the connection, or only its output. Thread-safe. */
+  boolean hasInputEnded();
+
   /** Returns whether the node has stopped reading, and so would miss the client's close. */
   boolean isReadAheadFull();
 

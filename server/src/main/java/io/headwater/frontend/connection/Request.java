@@ -162,6 +162,13 @@ public final class Request {
     reply = new ReplyWriter(reply.isResp3());
   }
 
+  /** Call this when the charge ends, because a partition's queue may still hold the request. */
+  void releaseLargeReply() {
+    if (chargedReplyBytes > REPLY_ALLOWANCE_BYTES) {
+      dropReply();
+    }
+  }
+
   /** Charges the finished reply regardless of the limits. */
   void chargeReply(MemoryAccount memory) {
     if (reply.getLength() > chargedReplyBytes) {

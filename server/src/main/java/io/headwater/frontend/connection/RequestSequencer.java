@@ -189,6 +189,10 @@ public final class RequestSequencer {
    * socket has closed.
    */
   public void addSubmittedWork(int count) {
+    if (closed) {
+      metrics.addBusyClosedConnections(
+          Integer.signum(submittedWorkCount + count) - Integer.signum(submittedWorkCount));
+    }
     submittedWorkCount += count;
     closeAccountIfUnused();
   }
@@ -289,12 +293,12 @@ public final class RequestSequencer {
     output.startReplies(replyBytes);
     for (int index = 0; index < replyCount; index++) {
       Request request = replyQueue.removeFirst();
+      ReplyWriter reply = request.getClientReply();
       if (outlivesReply(request, !effectQueue.isEmpty())) {
         effectQueue.add(request);
       } else {
-        publishMessages(request);
+        retireRequest(request);
       }
-      ReplyWriter reply = request.getClientReply();
       if (reply.isError()) {
         metrics.addCount(Counter.ERROR_REPLIES, 1);
       }
@@ -324,6 +328,7 @@ public final class RequestSequencer {
   /** Drops the replies. The messages of requests that have taken effect are still published. */
   void closeSequencer() {
     closed = true;
+    metrics.addBusyClosedConnections(Integer.signum(submittedWorkCount));
     replyQueue.removeIf(request -> request.hasFinished() && !request.hasMessages());
     admissionShare.releaseAllBytes();
     closeAccountIfUnused();
@@ -364,23 +369,24 @@ public final class RequestSequencer {
     while (!effectQueue.isEmpty() && effectQueue.getFirst().hasFinished()) {
       Request request = effectQueue.removeFirst();
       memory.chargeBytes(-request.getChargedBytes());
-      publishMessages(request);
+      retireRequest(request);
     }
     owner.onProgress(true);
   }
 
   /** Call this in request order, once no earlier request can still take effect. */
-  private void publishMessages(Request request) {
+  private void retireRequest(Request request) {
     if (request.hasFinished() && request.hasMessages()) {
       unpublishedRequestCount--;
       request.getReply().getPublications().forEach(owner::publishMessage);
     }
+    request.releaseLargeReply();
   }
 
   private void closeAccountIfUnused() {
     if (closed && submittedWorkCount == 0) {
       while (!effectQueue.isEmpty() || !replyQueue.isEmpty()) {
-        publishMessages((effectQueue.isEmpty() ? replyQueue : effectQueue).removeFirst());
+        retireRequest((effectQueue.isEmpty() ? replyQueue : effectQueue).removeFirst());
       }
       if (undeliveredMessageCount == 0) {
         memory.closeAccount();

@@ -226,6 +226,11 @@ public final class SocketConnection extends ChannelInboundHandlerAdapter impleme
   }
 
   @Override
+  public boolean hasInputEnded() {
+    return inputEnded || closed;
+  }
+
+  @Override
   public boolean isReadAheadFull() {
     return readAhead.isFull();
   }

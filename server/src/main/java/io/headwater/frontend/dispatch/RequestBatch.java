@@ -71,6 +71,9 @@ public final class RequestBatch implements Operation, TaskBatch {
   private @Nullable Version proposedPosition;
   private volatile @Nullable RequestBatch predecessor;
 
+  /** When the batch began to wait for a large operation's turn; null while it does not wait. */
+  private volatile @Nullable Long deferredNanos;
+
   /** Whether a run executed all tasks and no failure is known. A successor runs only then. */
   private volatile boolean intact;
 
@@ -161,6 +164,9 @@ public final class RequestBatch implements Operation, TaskBatch {
   @Override
   public void execute(Keyspace keyspace) {
     executedCount = 0;
+    if (deferredNanos != null) {
+      deferredNanos = null;
+    }
     RequestBatch previous = predecessor;
     if ((previous == null || previous.intact) && !isCancelled()) {
       boolean timed = ThreadLocalRandom.current().nextInt(TIMING_INTERVAL) == 0;
@@ -180,6 +186,22 @@ public final class RequestBatch implements Operation, TaskBatch {
   boolean isCancelled() {
     RoutedTask first = tasks.getFirst();
     return first.request.hasTimedOut() || (first.cancelledByClose && queue.connection.isEnding());
+  }
+
+  /**
+   * A client that has ended its output may still read, and one that has closed its connection may
+   * expect its writes to run. Those batches are therefore abandoned only after a long wait.
+   */
+  @Override
+  public boolean isAbandoned() {
+    if (isCancelled() || (!ordered && !queue.connection.isOpen())) {
+      return true;
+    }
+    Long startNanos = deferredNanos;
+    NodeServices node = queue.dispatcher.node;
+    return startNanos != null
+        && queue.connection.hasInputEnded()
+        && node.clock().getNanoTime() - startNanos > node.limits().holdTimeout().toNanos();
   }
 
   @Override
@@ -215,9 +237,12 @@ public final class RequestBatch implements Operation, TaskBatch {
 
   @Override
   public void onDeferred() {
-    Dispatcher dispatcher = queue.dispatcher;
-    dispatcher.execute(
-        () -> dispatcher.recordProgress(this, dispatcher.node.clock().getNanoTime()));
+    if (deferredNanos == null) {
+      Dispatcher dispatcher = queue.dispatcher;
+      deferredNanos = dispatcher.node.clock().getNanoTime();
+      dispatcher.execute(
+          () -> dispatcher.recordProgress(this, dispatcher.node.clock().getNanoTime()));
+    }
   }
 
   @Override

@@ -222,6 +222,9 @@ final class SlotQueue {
     if (routed.request.hasTimedOut()) {
       return routed.request.getTimeoutError();
     }
+    if (routed.failure == Failure.OVERLOADED && connection.hasInputEnded()) {
+      return ClientErrors.CLOSING_ERROR;
+    }
     Duration timeout = node.limits().holdTimeout();
     if (routed.failure != null) {
       RetryPolicy policy = RetryPolicy.selectPolicy(routed.failure, node.limits());

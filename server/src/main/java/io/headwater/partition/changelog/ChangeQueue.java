@@ -50,6 +50,10 @@ public final class ChangeQueue {
       return byteCount + HEAP_BYTES_PER_CHANGE * changes.size();
     }
 
+    public boolean isLarge() {
+      return estimateHeapBytes() >= MIN_LARGE_ROW_HEAP_BYTES;
+    }
+
     public Version getEndPosition() {
       return new Version(start.position().epoch(), endSequence);
     }
@@ -129,7 +133,7 @@ public final class ChangeQueue {
    * include, or 0.
    */
   public long estimateLargeRowBytes(Version position, long maxBytes, PartitionState applied) {
-    if (observedStart.isAfter(position) || !observedEnd.equals(applied.position())) {
+    if (!knowsRowSizes(position, applied)) {
       return Math.min(
           applied.queueEndOffset() - applied.queueStart().byteOffset(),
           KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES);
@@ -139,6 +143,11 @@ public final class ChangeQueue {
             && row.getKey().sequence() - position.sequence() <= maxBytes / MIN_CHANGE_BYTES
         ? row.getValue()
         : 0;
+  }
+
+  /** Returns false if {@link #estimateLargeRowBytes} is only the bound on any row. */
+  public boolean knowsRowSizes(Version position, PartitionState applied) {
+    return !observedStart.isAfter(position) && observedEnd.equals(applied.position());
   }
 
   /** Called when the replica stops leading. */

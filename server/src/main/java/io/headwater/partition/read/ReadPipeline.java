@@ -26,10 +26,12 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -348,9 +350,20 @@ public final class ReadPipeline {
     return accessNumber % 2 == 0;
   }
 
-  private void runOnReadPool(List<? extends Operation> operations, Consumer<Operation> action) {
+  /** Takes the elements of {@code operations}. None stays reachable after its {@code action}. */
+  private void runOnReadPool(List<Operation> operations, Consumer<Operation> action) {
     if (!operations.isEmpty()) {
-      replica.getContext().readExecutor().execute(() -> operations.forEach(action));
+      Queue<Operation> remaining = new ArrayDeque<>(operations);
+      operations.clear();
+      replica
+          .getContext()
+          .readExecutor()
+          .execute(
+              () -> {
+                while (!remaining.isEmpty()) {
+                  action.accept(remaining.remove());
+                }
+              });
     }
   }
 
@@ -364,6 +377,10 @@ public final class ReadPipeline {
       Overlay overlay,
       int initialAccessNumber,
       Consumer<Operation> onExecuted) {
+    if (operation.isAbandoned()) {
+      operation.onFailure(Failure.OVERLOADED);
+      return;
+    }
     boolean snapshotRequired =
         operation.getKeys().size() > 1
             || operation.containsScript()
@@ -382,12 +399,14 @@ public final class ReadPipeline {
                 ? CostClass.SCRIPT
                 : costClass.selectNextClass(tooSlow);
         ReplicaContext context = replica.getContext();
+        operation.onDeferred();
         context
             .permits()
             .getClassPermits(nextClass)
             .reads()
             .submitRead(
                 context.readExecutor(),
+                operation,
                 () -> runOperation(operation, nextClass, overlay, initialAccessNumber, onExecuted));
       }
       case SUCCEEDED -> onExecuted.accept(operation);
@@ -431,7 +450,7 @@ public final class ReadPipeline {
               snapshot != null,
               replica.getContext().clock().getWallTimeMillis(),
               costClass.isTimeSliced(operation));
-      costClass.runRequest(() -> operation.execute(keyspace));
+      costClass.runRead(operation, keyspace);
       if (accessNumber != initialAccessNumber || keyspace.isMetadataUncached()) {
         return Outcome.FAILED;
       }

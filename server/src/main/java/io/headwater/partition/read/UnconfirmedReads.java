@@ -30,5 +30,7 @@ final class UnconfirmedReads {
       completion = roundCompletion;
     }
     waitingOperations.forEach(roundCompletion);
+    // The round's slow reads keep this object reachable.
+    waitingOperations.clear();
   }
 }

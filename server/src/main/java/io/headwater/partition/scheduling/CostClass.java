@@ -1,5 +1,6 @@
 package io.headwater.partition.scheduling;
 
+import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
 import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
@@ -41,7 +42,22 @@ public enum CostClass {
     new RequestBudget(budgetKind).runWithin(() -> WorkMeter.runWithLimit(maxWorkUnits, request));
   }
 
-  /** See {@link io.headwater.keyspace.Keyspace#isTimeSliced}. */
+  /** Like {@link #runRequest}, but a read without a limit on work ends once it is abandoned. */
+  public void runRead(Operation read, Keyspace keyspace) {
+    if (maxWorkUnits != WorkMeter.UNLIMITED_UNITS) {
+      runRequest(() -> read.execute(keyspace));
+      return;
+    }
+    Runnable abortCheck =
+        () -> {
+          if (read.isAbandoned()) {
+            throw new TimeSliceException();
+          }
+        };
+    runRequest(() -> WorkMeter.runWithAbortCheck(abortCheck, () -> read.execute(keyspace)));
+  }
+
+  /** See {@link Keyspace#isTimeSliced}. */
   public boolean isTimeSliced(Operation operation) {
     return (this == READ_POOL || this == LARGE) && operation.containsScript();
   }

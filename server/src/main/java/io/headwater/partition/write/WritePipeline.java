@@ -202,6 +202,10 @@ public final class WritePipeline {
         && entryUnits < WorkMeter.SHARED_THREAD_UNITS
         && leader.getEntryBuilder().getEntryHeapBytes() < MAX_ENTRY_HEAP_BYTES) {
       Operation operation = waitingOperations.element();
+      if (!largeOperations.hasResult(operation) && operation.isAbandoned()) {
+        waitingOperations.remove().onFailure(Failure.OVERLOADED);
+        continue;
+      }
       keyCount += largeOperations.needsKeyReads(operation) ? operation.getKeys().size() : 0;
       if (largeOperations.tryDefer(operation)) {
         waitingOperations.remove();

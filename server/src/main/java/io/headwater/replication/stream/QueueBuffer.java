@@ -14,6 +14,7 @@ import io.headwater.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the queue that one session has read but not sent. The backlog with which a session
@@ -33,6 +34,12 @@ public final class QueueBuffer {
    */
   private static final long THROTTLED_BYTES_PER_CHANGE = 192;
 
+  /** The heap size of the large row that starts at {@code position}. */
+  private record RowSize(Version position, long heapBytes) {}
+
+  /** {@code omittedRow} follows {@code rows}, and was dropped because no memory was reserved. */
+  private record ReadResult(List<ChangeQueue.Row> rows, @Nullable RowSize omittedRow) {}
+
   private final LeaderContext context;
   private final SessionScope scope;
   private final HeapBudget.Account memory;
@@ -44,6 +51,7 @@ public final class QueueBuffer {
   private long minBacklogChanges;
   private long unchargedBytes;
   private long removedHeapBytes;
+  private @Nullable RowSize omittedRow;
   private boolean reading;
   private boolean waitingForMemory;
 
@@ -123,13 +131,21 @@ public final class QueueBuffer {
     } else if (!reading && needsRows() && tryReserveMemory(READ_BYTES)) {
       reading = true;
       Version position = readPosition;
+      long maxHeapBytes = estimateReadBytes(READ_BYTES);
+      long reservedBytes = computeReservedBytes(READ_BYTES);
       scope.readInBackground(
           unchargedBytes,
-          view -> ChangeQueue.readStoredRows(view, position, READ_BYTES),
-          readRows -> {
+          view -> {
+            RequestBudget.getCurrent().reserveBytes(maxHeapBytes - reservedBytes);
+            return omitUnreservedRow(
+                ChangeQueue.readStoredRows(view, position, READ_BYTES),
+                reservedBytes,
+                maxHeapBytes);
+          },
+          result -> {
             reading = false;
             if (position.equals(readPosition)) {
-              addRows(readRows);
+              addRows(result);
             }
             memory.cancelReservation();
             onRowsRead.run();
@@ -160,10 +176,47 @@ public final class QueueBuffer {
 
   private void readRows(long maxBytes) {
     if (needsRows() && tryReserveMemory(maxBytes)) {
-      RequestBudget.getCurrent().reserveBytes(estimateReadBytes(maxBytes));
-      addRows(context.getReplica().getQueue().readRows(readPosition, maxBytes));
+      long maxHeapBytes = estimateReadBytes(maxBytes);
+      RequestBudget.getCurrent().reserveBytes(maxHeapBytes);
+      ReadResult result =
+          omitUnreservedRow(
+              context.getReplica().getQueue().readRows(readPosition, maxBytes),
+              computeReservedBytes(maxBytes),
+              maxHeapBytes);
+      addRows(result);
       memory.cancelReservation();
+      if (result.rows.isEmpty()) {
+        readRows(maxBytes);
+      }
     }
+  }
+
+  /** Only the last of {@code readRows} can exceed the bytes that the read has asked for. */
+  private static ReadResult omitUnreservedRow(
+      List<ChangeQueue.Row> readRows, long reservedBytes, long maxHeapBytes) {
+    ChangeQueue.Row last = readRows.isEmpty() ? null : readRows.getLast();
+    if (last == null
+        || reservedBytes >= maxHeapBytes
+        || !last.isLarge()
+        || last.estimateHeapBytes() <= reservedBytes) {
+      return new ReadResult(readRows, null);
+    }
+    return new ReadResult(
+        List.copyOf(readRows.subList(0, readRows.size() - 1)),
+        new RowSize(last.start().position(), last.estimateHeapBytes()));
+  }
+
+  /**
+   * The sizes of the rows from before a restart are unknown, and the bound on a row exceeds the
+   * whole pool. Such a read assumes small rows, and is repeated for a large one.
+   */
+  private long computeReservedBytes(long maxBytes) {
+    if (context.getReplica().getQueue().knowsRowSizes(readPosition, context.getAppliedState())) {
+      return estimateReadBytes(maxBytes);
+    }
+    return omittedRow != null && omittedRow.position.sequence() == readPosition.sequence()
+        ? maxBytes + omittedRow.heapBytes
+        : maxBytes;
   }
 
   private long estimateReadBytes(long maxBytes) {
@@ -178,7 +231,7 @@ public final class QueueBuffer {
     waitingForMemory =
         waitingForMemory
             || !memory.tryReserve(
-                estimateReadBytes(maxBytes), () -> scope.executeTask(this::resumeReading));
+                computeReservedBytes(maxBytes), () -> scope.executeTask(this::resumeReading));
     return !waitingForMemory;
   }
 
@@ -191,23 +244,30 @@ public final class QueueBuffer {
     onRowsRead.run();
   }
 
-  private void addRows(List<ChangeQueue.Row> newRows) {
-    if (newRows.isEmpty()) {
+  private void addRows(ReadResult result) {
+    omittedRow = result.omittedRow;
+    if (result.rows.isEmpty() && omittedRow == null) {
       throw new DamagedDataException("the queue has no row at position=" + readPosition);
     }
-    for (ChangeQueue.Row row : newRows) {
-      if (row.start().position().sequence() != readPosition.sequence()) {
-        throw new DamagedDataException(
-            "the queue has a row at position=%s; expected %s"
-                .formatted(row.start().position(), readPosition));
-      }
+    for (ChangeQueue.Row row : result.rows) {
+      checkRowStart(row.start().position());
       rows.add(row);
       memory.chargeBytes(row.estimateHeapBytes());
       byteCount += row.byteCount();
       readPosition = row.getEndPosition();
     }
+    if (omittedRow != null) {
+      checkRowStart(omittedRow.position);
+    }
     // An entry that drops these rows may be proposed but unapplied, and then no skip follows.
     record.backlogDropped &=
         context.getPendingState().getState().queueStart().position().isAfter(readPosition);
+  }
+
+  private void checkRowStart(Version position) {
+    if (position.sequence() != readPosition.sequence()) {
+      throw new DamagedDataException(
+          "the queue has a row at position=%s; expected %s".formatted(position, readPosition));
+    }
   }
 }

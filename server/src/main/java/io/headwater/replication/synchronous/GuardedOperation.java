@@ -168,6 +168,11 @@ final class GuardedOperation implements Operation {
   }
 
   @Override
+  public boolean isAbandoned() {
+    return delegate.isAbandoned();
+  }
+
+  @Override
   public void onAwaitingSinks() {
     delegate.onAwaitingSinks();
   }
