@@ -33,6 +33,7 @@ import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
+import io.headwater.storage.Scrubber;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.recent.EntryContext;
 import io.headwater.wal.GroupLog;
@@ -78,7 +79,13 @@ public final class Replica implements ReadPipeline.Host {
   private volatile StoreHeader header;
   private volatile boolean valid = true;
   private volatile boolean withheld;
-  private boolean damaged;
+
+  /** Why the store's files must be replaced. A valid replica serves until a peer can do that. */
+  private @Nullable String damage;
+
+  /** The verification of files that were damaged or unreadable before they were reopened. */
+  private @Nullable Scrubber verification;
+
   private boolean deleted;
   private volatile @Nullable Leadership leadership;
 
@@ -205,9 +212,16 @@ public final class Replica implements ReadPipeline.Host {
         });
   }
 
-  /** Stops serving from this replica and replaces it with a copy of a healthy one. Thread-safe. */
+  /** Replaces this replica with a copy of a healthy one, as soon as there is one. Thread-safe. */
   public void reportDamage(String cause) {
-    scheduler.execute(() -> handleDamage(new DamagedDataException(cause)));
+    scheduler.execute(
+        () -> {
+          if (damage == null) {
+            LOGGER.error("partition={} has damaged or unreadable data: {}", partition, cause);
+            damage = cause;
+          }
+          replaceDamagedStore();
+        });
   }
 
   @Override
@@ -296,29 +310,27 @@ public final class Replica implements ReadPipeline.Host {
   }
 
   /**
-   * Acts on damage that only a compaction has found. The undamaged keys remain available here until
-   * another replica can supply a copy.
+   * Acts on damage that no request has met. The undamaged keys remain available here until another
+   * replica can supply a copy.
    */
   private void replaceDamagedStore() {
-    String damage = store.getDamage();
-    if (damage != null) {
+    String cause = damage != null ? damage : store.getDamage();
+    if (cause != null) {
       RaftGroup.Status status = getRaftGroup().getStatus();
       boolean following =
           status.leaderNodeId() != RaftGroup.NO_LEADER && status.currentNodeIds().isEmpty();
       if (following || status.currentNodeIds().size() > 1) {
-        handleDamage(new DamagedDataException(damage));
+        handleDamage(new DamagedDataException(cause));
       }
     }
   }
 
   @Override
-  public void handleDamage(DamagedDataException damage) {
-    damaged = true;
+  public void handleDamage(DamagedDataException exception) {
+    damage = String.valueOf(exception.getMessage());
     if (valid) {
       LOGGER.error(
-          "partition={} is damaged and will be copied from another replica: {}",
-          partition,
-          damage.getMessage());
+          "partition={} is damaged and will be copied from another replica: {}", partition, damage);
       invalidateState();
       getRaftGroup().requestSnapshot();
     }
@@ -329,6 +341,10 @@ public final class Replica implements ReadPipeline.Host {
     reads.setReadable(false);
     retainedSnapshot.discardSnapshot();
     endLeadership();
+    if (verification != null) {
+      verification.cancelPass();
+      verification = null;
+    }
   }
 
   private void endLeadership() {
@@ -453,6 +469,9 @@ public final class Replica implements ReadPipeline.Host {
     /** Changes whenever an installation begins or fails. */
     private int installNumber;
 
+    /** Whether the store holds the result of {@link #reopenState}, which is not in use yet. */
+    private boolean reopened;
+
     @Override
     public int applyEntries(List<Entry> entries) {
       ListIterator<Entry> remaining = entries.listIterator();
@@ -461,8 +480,8 @@ public final class Replica implements ReadPipeline.Host {
           applyBatch(remaining);
           RequestBudget.getCurrent().releaseBytes();
         }
-      } catch (DamagedDataException damage) {
-        handleDamage(damage);
+      } catch (DamagedDataException exception) {
+        handleDamage(exception);
       }
       return valid ? remaining.nextIndex() : entries.size();
     }
@@ -505,9 +524,40 @@ public final class Replica implements ReadPipeline.Host {
     public byte[] beginInstall() {
       invalidateState();
       installNumber++;
-      byte[] resumeToken = damaged ? store.beginImport() : store.beginUpdate();
+      byte[] resumeToken = damage != null || reopened ? store.beginImport() : store.beginUpdate();
+      reopened = false;
       publishHeader(StoreHeader.EMPTY);
       return resumeToken;
+    }
+
+    @Override
+    public @Nullable LogPosition reopenState() {
+      if (!reopened && (!valid || store.getHeader() == null)) {
+        invalidateState();
+        installNumber++;
+        store.reopenFiles();
+        publishHeader(StoreHeader.EMPTY);
+        reopened = store.getHeader() != null;
+      }
+      return store.getHeader() == null ? null : StoreHeader.loadHeader(store).applied();
+    }
+
+    @Override
+    public void resumeState() {
+      if (reopened) {
+        reopened = false;
+        useStoredState();
+        verification =
+            Scrubber.startPass(store, 0, context.backgroundExecutor(), Replica.this::reportDamage);
+      }
+    }
+
+    private void useStoredState() {
+      valid = true;
+      damage = null;
+      StoreHeader stored = StoreHeader.loadHeader(store);
+      removedKeys.resetRemovals(stored.state().purgedThrough());
+      publishHeader(stored);
     }
 
     @Override
@@ -534,11 +584,7 @@ public final class Replica implements ReadPipeline.Host {
         abortInstall(installNumber, failure);
         return;
       }
-      valid = true;
-      damaged = false;
-      StoreHeader installed = StoreHeader.loadHeader(store);
-      removedKeys.resetRemovals(installed.state().purgedThrough());
-      publishHeader(installed);
+      useStoredState();
       store.flush(callback);
     }
 

@@ -23,6 +23,7 @@ final class Follower implements Role {
   private long leaderCommitIndex;
   private int acceptedAttempt;
   private boolean responseDue;
+  private long tickCount;
   private @Nullable SnapshotReceiver receiver;
 
   Follower(GroupReplica replica, int leaderNodeId) {
@@ -219,7 +220,15 @@ final class Follower implements Role {
     }
   }
 
+  /** Returns whether the leader can send snapshots; one that cannot steps down after a handover. */
+  boolean hasServingLeader() {
+    return receiver != null
+        || (tickCount > Ticks.HANDOVER_TIMEOUT + Ticks.LEADER_STICKINESS
+            && replica.voter.hasLiveLeader());
+  }
+
   void handleTick() {
+    tickCount++;
     if (receiver != null && receiver.advanceTimer() > Ticks.SNAPSHOT_TIMEOUT) {
       abortInstall();
     }

@@ -10,12 +10,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a {@link StateMachine} on its own scheduler. Committed entries beyond a byte window stay in
  * the log until the machine has room for them.
  */
 final class MachineDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MachineDriver.class);
   private static final byte[] NO_PAYLOAD = new byte[0];
 
   /**
@@ -67,6 +70,7 @@ final class MachineDriver {
   private long appliedIndexAtTick;
   private long verifiedIndex;
   private boolean busy;
+  private int ticksWithoutSnapshotSource;
 
   /** Counts invalidations; results of work started before the last one are ignored. */
   private int generation;
@@ -230,6 +234,37 @@ final class MachineDriver {
     verifiedIndex = appliedIndexAtTick;
     appliedIndexAtTick = state == State.VALID ? appliedIndex : 0;
     replay.handleTick(appliedIndex, getGroupCommitIndex());
+    if (state != State.INVALID
+        || (replica.getRole() instanceof Follower follower && follower.hasServingLeader())) {
+      ticksWithoutSnapshotSource = 0;
+    } else if (++ticksWithoutSnapshotSource >= Ticks.REOPEN_INTERVAL) {
+      ticksWithoutSnapshotSource = 0;
+      reopenState();
+    }
+  }
+
+  /**
+   * The local state may be the last copy, and its read errors may have ended. It is used if the log
+   * continues it. The new generation ignores the flushes of the entries that the machine discards.
+   */
+  private void reopenState() {
+    invalidate();
+    int startGeneration = generation;
+    runUnlessStopped(
+        () -> {
+          LogPosition position = machine.reopenState();
+          if (position != null) {
+            runInGeneration(startGeneration, () -> resumeState(position));
+          }
+        });
+  }
+
+  private void resumeState(LogPosition position) {
+    if (replica.containsPosition(position)) {
+      LOGGER.warn("{} continues from its own state at {}: no leader has a copy", replica, position);
+      runUnlessStopped(machine::resumeState);
+      markValidAt(position.index());
+    }
   }
 
   private long getGroupCommitIndex() {

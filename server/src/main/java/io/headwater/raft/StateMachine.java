@@ -72,6 +72,17 @@ public interface StateMachine {
    */
   byte[] beginInstall();
 
+  /**
+   * Called while the state is invalid and no replica offers a snapshot. Returns the position of the
+   * best state that the local disk holds, or null without one. The state remains invalid.
+   */
+  default @Nullable LogPosition reopenState() {
+    return null;
+  }
+
+  /** Makes the state that {@link #reopenState} has found valid. */
+  default void resumeState() {}
+
   /** Runs {@code callback}, on any thread, once {@code chunk} is stored. */
   void installChunk(byte[] chunk, Runnable callback);
 

@@ -61,6 +61,9 @@ final class Ticks {
   /** A transfer whose receiver has installed nothing for this long yields to other receivers. */
   static final int SNAPSHOT_STALL_TIMEOUT = 200;
 
+  /** An invalid state machine is reopened after this time without a leader that can refill it. */
+  static final int REOPEN_INTERVAL = 100;
+
   static final int FREE_SPACE_INTERVAL = 10;
 
   /** Two clean stops within this time are taken for a stop of the whole site. */

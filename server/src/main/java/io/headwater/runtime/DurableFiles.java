@@ -4,9 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -47,15 +45,9 @@ public final class DurableFiles {
   /** Creates {@code file}, which must not exist, and syncs its content but not its directory. */
   public static void createFile(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
-    createFile(file, new ByteArrayInputStream(content), attributes);
-  }
-
-  /**
-   * Like {@link #createFile(Path, byte[], FileAttribute[])}, with the content of {@code source}.
-   */
-  public static void copyFile(Path source, Path target) throws IOException {
-    try (InputStream content = Files.newInputStream(source)) {
-      createFile(target, content);
+    try (FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), attributes)) {
+      Channels.newOutputStream(channel).write(content);
+      channel.force(true);
     }
   }
 
@@ -80,14 +72,6 @@ public final class DurableFiles {
   /** Makes the creations, renames and deletions in {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
-  }
-
-  private static void createFile(Path file, InputStream content, FileAttribute<?>... attributes)
-      throws IOException {
-    try (FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), attributes)) {
-      content.transferTo(Channels.newOutputStream(channel));
       channel.force(true);
     }
   }

@@ -60,13 +60,17 @@ final class CheckpointWriter {
 
   /**
    * A damaged row stays damaged: without its patch, the record does not match the hash in its new
-   * metadata. So no read returns it, and the checkpoint need not fail.
+   * metadata. So no read returns it, and the checkpoint need not fail. A read error fails the
+   * checkpoint, because the row may be intact.
    */
   private MetadataRow mergeRow(KeyChange change, KeyMetadata metadata, byte[] rowKey) {
     try {
       return change.mergeRow(
           rowKey, change.needsStoredRow() ? engine.getValue(Family.METADATA, rowKey) : null);
     } catch (DamagedDataException exception) {
+      if (exception.isReadError()) {
+        throw exception;
+      }
       LOGGER.error("A checkpoint found a damaged row: {}", exception.getMessage());
       damageListener.accept(String.valueOf(exception.getMessage()));
       return MetadataRow.createUnpatched(metadata, null);

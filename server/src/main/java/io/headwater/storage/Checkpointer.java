@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ final class Checkpointer {
 
   /** Remains after a failed write, for the next attempt. Guarded by this object's lock. */
   private @Nullable Checkpoint unwrittenCheckpoint;
+
+  /** The flushes whose checkpoint has not been written yet. Guarded by this object's lock. */
+  private final List<Runnable> waitingFlushes = new ArrayList<>();
 
   private volatile boolean hasActiveBatch;
 
@@ -72,11 +76,13 @@ final class Checkpointer {
     engine.runInBackground(
         () -> {
           try {
-            writeCheckpoint();
+            synchronized (this) {
+              waitingFlushes.add(callback);
+              writeCheckpoint();
+            }
           } catch (DamagedDataException exception) {
-            // Such an engine completes no flush until it is cleared.
+            // The flush follows the next checkpoint, or the replacement of the contents.
           }
-          engine.flush(callback);
         });
   }
 
@@ -88,6 +94,13 @@ final class Checkpointer {
     if (hasActiveBatch) {
       scheduler.runCheckpoint(() -> writeFrozenChanges(freezeChanges()));
     }
+    startWaitingFlushes();
+  }
+
+  private void startWaitingFlushes() {
+    List<Runnable> callbacks = List.copyOf(waitingFlushes);
+    waitingFlushes.clear();
+    callbacks.forEach(engine::flush);
   }
 
   /**
@@ -101,6 +114,7 @@ final class Checkpointer {
       buffer.discardChanges();
       replacement.run();
     }
+    startWaitingFlushes();
   }
 
   private synchronized void writeCheckpointIfAbove(int shareCount) {

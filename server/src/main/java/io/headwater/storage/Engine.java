@@ -58,6 +58,12 @@ public interface Engine extends EngineView {
   /** Replaces all rows and files with {@code mutations}, atomically and durably. Ends damage. */
   void replaceRows(List<Mutation> mutations);
 
+  /**
+   * Opens the durable rows again or, if there are none, those that damage or {@link #beginImport}
+   * has set aside. Ends damage. Returns false if that fails; no file is lost then.
+   */
+  boolean tryReopen();
+
   /** Starts a copy of the durable rows, which {@code describer} may read before it returns. */
   Export openExport(BiFunction<EngineView, DatabaseExporter, Export> describer);
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     scheduler.addPartition();
   }
 
-  /** Loads the stored state. If it is damaged, the partition is empty and awaits an import. */
+  /** Loads the stored state. If it is damaged, its files are set aside and the store is empty. */
   void loadState() {
     try {
       byte[] value = engine.getValue(Family.STATE, stateKey);
@@ -98,7 +99,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       decodeState(RowChecksums.verifyChecksum(stateKey, value));
     } catch (DamagedDataException exception) {
       LOGGER.error(
-          "partition={} has a damaged state and will be refilled from other nodes: {}",
+          "partition={} has a damaged state, which is kept until another node has refilled it: {}",
           partition,
           exception.getMessage());
       var _ = beginImport();
@@ -273,6 +274,17 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
           buffer.publishBatch(header, getQueueRange());
           engine.replaceRows(encodeState());
         });
+  }
+
+  @Override
+  public void reopenFiles() {
+    if (differenceImporter == null || getHeader() != null) {
+      var reopened = new AtomicBoolean();
+      replaceContents(() -> reopened.set(engine.tryReopen()));
+      if (reopened.get()) {
+        loadState();
+      }
+    }
   }
 
   @Override

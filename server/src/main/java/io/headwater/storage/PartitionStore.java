@@ -103,6 +103,14 @@ public interface PartitionStore extends PartitionView {
   void replaceWithHeader();
 
   /**
+   * Goes back to the durable state or, if there is none, to the files that damage or {@link
+   * #beginImport} has set aside. {@link #getHeader} is null if those are still unreadable; then no
+   * batch may be committed before an import. Waiting flushes complete without their batches. Does
+   * nothing once an update in place has changed the contents.
+   */
+  void reopenFiles();
+
+  /**
    * Like {@link #clear}, but keeps what an interrupted import received, and sets the former files
    * aside until {@link #finishImport}. Returns the token for {@link Exporter#resumeFrom}.
    */

@@ -29,12 +29,12 @@ public final class Scrubber {
      *
      * @param keyCount the number of records that this pass has verified
      */
-    void onProgress(int nextLeaf, long keyCount);
+    default void onProgress(int nextLeaf, long keyCount) {}
 
     /** The replica must be replaced. */
     void onDamageFound(String cause);
 
-    void onFinished();
+    default void onFinished() {}
   }
 
   /** About two milliseconds of reading, decompressing and hashing. */

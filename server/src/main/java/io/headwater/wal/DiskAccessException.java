@@ -16,7 +16,8 @@ public final class DiskAccessException extends UncheckedIOException {
   }
 
   /**
-   * Returns whether the cause is {@code EIO}; a lack of descriptors says nothing about the file.
+   * Returns whether the cause is {@code EIO} or {@code EROFS}; a lack of descriptors says nothing
+   * about the file.
    */
   public boolean isDeviceError() {
     return deviceError;

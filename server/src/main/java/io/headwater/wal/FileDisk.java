@@ -32,6 +32,7 @@ public final class FileDisk implements Disk {
   private static final int ENFILE = 23;
   private static final int EMFILE = 24;
   private static final int ENOSPC = 28;
+  static final int EROFS = 30;
   private static final int EDQUOT = System.getProperty("os.name").equals("Linux") ? 122 : 69;
   private static final LibcFunction STRERROR =
       new LibcFunction(
@@ -126,7 +127,7 @@ public final class FileDisk implements Disk {
   }
 
   @SuppressWarnings("restricted")
-  private static String describeError(int errorNumber) {
+  static String describeError(int errorNumber) {
     MemorySegment text =
         ((MemorySegment) STRERROR.callFunction(errorNumber)).reinterpret(Integer.MAX_VALUE);
     // getString supports only the standard charsets, and ISO 8859-1 preserves the bytes.
@@ -135,13 +136,15 @@ public final class FileDisk implements Disk {
         Charset.forName(System.getProperty("sun.jnu.encoding")));
   }
 
-  private static RuntimeException translateFailure(String operation, Path path, IOException cause) {
+  static RuntimeException translateFailure(String operation, Path path, IOException cause) {
     String reason = String.valueOf(cause.getMessage());
     String message = "cannot %s %s: %s".formatted(operation, path, reason);
-    if (isDeviceError(reason)
+    // A file system may become read-only after an error of its device.
+    boolean deviceError = isDeviceError(reason) || reason.contains(describeError(EROFS));
+    if (deviceError
         || reason.contains(describeError(EMFILE))
         || reason.contains(describeError(ENFILE))) {
-      return new DiskAccessException(message, cause, isDeviceError(reason));
+      return new DiskAccessException(message, cause, deviceError);
     }
     return isDiskFull(reason)
         ? new DiskFullException(message)

@@ -4,6 +4,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.wal.ArchiveFile.Block;
 import io.headwater.wal.ArchiveFile.PendingBlock;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class LogArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogArchive.class);
   private static final int BLOCKS_PER_SEGMENT = 64;
+  private static final Duration DELETION_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final WriteAheadLog log;
   private final LogEnvironment environment;
@@ -70,9 +72,24 @@ final class LogArchive {
       if (fileNumber >= firstNeededFile) {
         log.getGroups().forEach(group -> group.getRetainedLog().releaseBlocks(fileNumber));
       }
+      environment.ioExecutor().execute(() -> deleteFile(fileNumber));
+    }
+  }
+
+  private void deleteFile(int fileNumber) {
+    try {
+      environment.disk().deleteFile(ArchiveFile.toFileName(fileNumber));
+    } catch (UncheckedIOException | DiskFullException exception) {
+      LOGGER.warn("The deletion of a log archive will be repeated: {}", exception.getMessage());
       environment
-          .ioExecutor()
-          .execute(() -> environment.disk().deleteFile(ArchiveFile.toFileName(fileNumber)));
+          .consensusScheduler()
+          .schedule(
+              DELETION_RETRY_DELAY,
+              () -> {
+                if (!log.isClosed()) {
+                  environment.ioExecutor().execute(() -> deleteFile(fileNumber));
+                }
+              });
     }
   }
 

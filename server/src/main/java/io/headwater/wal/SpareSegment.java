@@ -75,6 +75,14 @@ final class SpareSegment {
     }
   }
 
+  private void deletePartialFile() {
+    try {
+      disk.deleteFile(FILE_NAME);
+    } catch (DiskAccessException | DiskFullException exception) {
+      LOGGER.warn("Cannot delete a partial spare log segment: {}", exception.getMessage());
+    }
+  }
+
   private void fillFile() {
     Runnable completion;
     try (Disk.File file = disk.openOrCreateFile(FILE_NAME)) {
@@ -88,7 +96,7 @@ final class SpareSegment {
       }
       completion = () -> ready = true;
     } catch (DiskFullException exception) {
-      completion = () -> disk.deleteFile(FILE_NAME);
+      completion = this::deletePartialFile;
     } catch (DiskAccessException exception) {
       completion =
           () -> LOGGER.warn("Cannot prepare a spare log segment: {}", exception.getMessage());

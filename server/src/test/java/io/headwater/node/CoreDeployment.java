@@ -61,6 +61,10 @@ final class CoreDeployment {
     EngineNodeStore store;
     DelayMeter diskReadDelays;
     double stealShare;
+
+    /** The groups whose engines are unreadable from the next start on. */
+    List<Integer> unreadableGroupIds = List.of();
+
     List<Scheduler> partitionSchedulers;
 
     /** Returns another host with a copy of this one's disks. */
@@ -184,6 +188,7 @@ final class CoreDeployment {
             host.engine == null ? MemoryEngineProvider.Image.EMPTY : host.engine.getDurableImage(),
             simulator.getRandom().nextLong(),
             process.createExecutor());
+    host.unreadableGroupIds.forEach(groupId -> host.engine.openEngine(groupId).setUnreadable(true));
     host.store = new EngineNodeStore(host.engine, recordCacheBytes, writeBufferBytes);
     host.diskReadDelays = new DelayMeter(process.getClock());
     host.partitionSchedulers =

@@ -2,8 +2,11 @@ package io.headwater.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.wal.DiskAccessException;
 import io.headwater.wal.LogConfig;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +96,30 @@ class LogRetentionTest {
     site.getNode(2).start();
 
     assertCatchUp(1, 0);
+  }
+
+  @Test
+  void failedDeletionOfAnArchiveFileIsRepeated() {
+    startSite(DEFAULT_RETAINED_BYTES);
+    site.getNode(2).kill();
+    runLoad(200);
+    SimulatedNode node = site.getNode(0);
+    var failingFiles = new HashSet<>(listArchiveFiles(node));
+    assertThat(failingFiles).isNotEmpty();
+    node.data
+        .disk()
+        .setAccessHook(
+            (operation, name) -> {
+              if (operation.equals("delete") && failingFiles.remove(name)) {
+                throw new DiskAccessException("cannot delete " + name, new IOException(), true);
+              }
+            });
+
+    site.getNode(2).start();
+    runLoad(60);
+
+    assertThat(failingFiles).isEmpty();
+    assertThat(listArchiveFiles(node)).isEmpty();
   }
 
   private void startSite(long maxRetainedBytes) {

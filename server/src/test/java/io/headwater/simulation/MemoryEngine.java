@@ -1,6 +1,7 @@
 package io.headwater.simulation;
 
 import io.headwater.record.Key;
+import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
@@ -91,6 +92,8 @@ public final class MemoryEngine implements Engine {
   private volatile Image current;
   private Image durable;
   private Image imported;
+  private Image retained = Image.EMPTY;
+  private volatile boolean unreadable;
   private int openSnapshotCount;
   private boolean readingFromDevice;
 
@@ -139,8 +142,20 @@ public final class MemoryEngine implements Engine {
     return true;
   }
 
+  /** Makes point reads fail, as with {@code EIO}. */
+  public void setUnreadable(boolean value) {
+    unreadable = value;
+  }
+
+  private void checkReadable() {
+    if (unreadable) {
+      throw DamagedDataException.createReadError("injected read error");
+    }
+  }
+
   @Override
   public byte[] getValue(Family family, byte[] key) {
+    checkReadable();
     pointReadCount.increment();
     recordReadCount.add(family == Family.RECORDS ? 1 : 0);
     keyReadCount.add(family == Family.STATE ? 0 : 1);
@@ -183,6 +198,7 @@ public final class MemoryEngine implements Engine {
 
       @Override
       public byte[] getValue(Family family, byte[] key) {
+        checkReadable();
         keyReadCount.add(family == Family.STATE ? 0 : 1);
         return getRows(family).getValue(key);
       }
@@ -213,6 +229,16 @@ public final class MemoryEngine implements Engine {
   public synchronized void clear() {
     current = Image.EMPTY;
     durable = current;
+    retained = current;
+  }
+
+  @Override
+  public synchronized boolean tryReopen() {
+    if (!unreadable) {
+      current = durable.families.isEmpty() ? retained : durable;
+      durable = current;
+    }
+    return !unreadable;
   }
 
   @Override
@@ -259,8 +285,10 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public byte[] beginImport() {
+  public synchronized byte[] beginImport() {
+    Image former = durable.families.isEmpty() ? retained : durable;
     clear();
+    retained = former;
     imported = Image.EMPTY;
     return new byte[0];
   }
@@ -273,6 +301,7 @@ public final class MemoryEngine implements Engine {
 
   @Override
   public synchronized void finishImport() {
+    retained = Image.EMPTY;
     current = imported;
     durable = imported;
   }

@@ -100,8 +100,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   /**
-   * Runs {@code hook}, which can throw, before each "open", "read" and "write", with the name under
-   * which the file was opened. The directory's name is ".".
+   * Runs {@code hook}, which can throw, before each "open", "read", "write" and "delete", with the
+   * name under which the file was opened. The directory's name is ".".
    */
   public void setAccessHook(BiConsumer<String, String> hook) {
     accessHook = hook;
@@ -158,6 +158,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void deleteFile(String name) {
+    accessHook.accept("delete", name);
     files.remove(name);
     recordDirectoryChange();
   }

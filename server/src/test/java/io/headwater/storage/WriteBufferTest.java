@@ -21,7 +21,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -152,6 +155,25 @@ class WriteBufferTest {
     store.writeCheckpoint();
     assertThatThrownBy(() -> store.getRecord(KEY)).isInstanceOf(DamagedDataException.class);
     assertThat(store.getDamage()).isNotNull();
+  }
+
+  @Test
+  void readErrorDelaysACheckpointAndItsFlushWithoutLosingThePatch() {
+    writeVersions(0, 2);
+    store.writeCheckpoint();
+    writeIncrement(2);
+    engine.setUnreadable(true);
+    var flushed = new CompletableFuture<Boolean>();
+    store.flush(() -> flushed.complete(true));
+    Stream.generate(backgroundTasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+    assertThat(flushed).isNotDone();
+
+    engine.setUnreadable(false);
+    store.writeCheckpoint();
+    Stream.generate(backgroundTasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+
+    assertThat(flushed).isDone();
+    assertThat(store.getRecord(KEY)).isEqualTo(createVersion(2));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,14 @@ class FileDiskTest {
     }
 
     private FileWriter() {}
+  }
+
+  @Test
+  void readOnlyFileSystemCountsAsADeviceError() {
+    var cause = new IOException(FileDisk.describeError(FileDisk.EROFS));
+    assertThat(FileDisk.translateFailure("write", Path.of("1.log"), cause))
+        .isInstanceOfSatisfying(
+            DiskAccessException.class, failure -> assertThat(failure.isDeviceError()).isTrue());
   }
 
   @ParameterizedTest

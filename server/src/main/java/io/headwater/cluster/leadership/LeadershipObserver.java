@@ -9,6 +9,7 @@ import io.headwater.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Consensus} that reports each change of local leadership, so that nobody polls for it.
@@ -86,6 +87,16 @@ public final class LeadershipObserver implements Consensus {
     @Override
     public byte[] beginInstall() {
       return machine.beginInstall();
+    }
+
+    @Override
+    public @Nullable LogPosition reopenState() {
+      return machine.reopenState();
+    }
+
+    @Override
+    public void resumeState() {
+      machine.resumeState();
     }
 
     @Override

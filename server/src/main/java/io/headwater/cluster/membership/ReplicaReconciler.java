@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final Duration REPAIR_PERIOD = Duration.ofSeconds(1);
+  private static final Duration REOPEN_PERIOD = Duration.ofSeconds(5);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -78,6 +79,22 @@ public final class ReplicaReconciler {
     storeScheduler.scheduleRepeatedly(REPAIR_PERIOD, () -> StoredMetadata.repairStores(store));
     if (durableDocument != null) {
       adoptFirstDocument(durableDocument);
+    } else {
+      context.scheduler().schedule(REOPEN_PERIOD, this::reopenStoredDocument);
+    }
+  }
+
+  /** If read errors have hidden the documents of all nodes, no other node can supply one. */
+  private void reopenStoredDocument() {
+    if (!metadata.hasJoined()) {
+      context.scheduler().schedule(REOPEN_PERIOD, this::reopenStoredDocument);
+      storeScheduler.execute(
+          () -> {
+            StoredMetadata stored = StoredMetadata.loadFrom(store, context.getSiteName());
+            if (stored != null) {
+              context.scheduler().execute(() -> metadata.acceptDocument(stored.document()));
+            }
+          });
     }
   }
 

@@ -143,6 +143,25 @@ final class MetadataStateMachine implements StateMachine {
   }
 
   @Override
+  public LogPosition reopenState() {
+    if (store.getHeader() == null) {
+      store.reopenFiles();
+      byte[] header = store.getHeader();
+      if (header != null) {
+        loadHeader(header);
+      }
+    }
+    return position;
+  }
+
+  @Override
+  public void resumeState() {
+    if (document != null) {
+      listener.onDocumentChanged(document);
+    }
+  }
+
+  @Override
   public void installChunk(byte[] chunk, Runnable callback) {
     installedChunk = chunk;
     callback.run();

@@ -26,7 +26,12 @@ public record StoredMetadata(int nodeId, SiteMetadata document, List<Integer> pa
 
   /** Returns null for a node that has not yet joined its site, or has lost its store. */
   public static @Nullable StoredMetadata loadFrom(NodeStore store, String siteName) {
-    return decodeHeader(store.openPartition(STORE_ID).getHeader(), siteName);
+    PartitionStore partition = store.openPartition(STORE_ID);
+    if (partition.getHeader() == null) {
+      // A read error at an earlier start may have set its files aside.
+      partition.reopenFiles();
+    }
+    return decodeHeader(partition.getHeader(), siteName);
   }
 
   /** Like {@link #loadFrom}, for the header of {@link #STORE_ID}. */

@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.binary.MalformedDataException;
 import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
@@ -11,6 +12,7 @@ import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.RestoreArea;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,9 @@ final class RocksEngine implements Engine {
 
   private volatile @Nullable String damage;
   private volatile boolean uncompactedImport;
+
+  /** Whether the next write must delete the files of an import that {@link #tryReopen} ended. */
+  private volatile boolean importAbandoned;
 
   /**
    * Whether {@link #damage} prevents recovery, so that only new contents make the engine writable.
@@ -246,6 +251,36 @@ final class RocksEngine implements Engine {
   @Override
   public void replaceRows(List<Mutation> mutations) {
     provider.retryWrite(() -> tryReplace(target -> writeDatabase(target, mutations)));
+  }
+
+  @Override
+  public boolean tryReopen() {
+    synchronized (lifecycleLock) {
+      RocksDatabase current = database;
+      Path retained = directory.getPath().resolve(RocksDirectory.DAMAGED_NAME);
+      if (current == null && !Files.isDirectory(retained)) {
+        return true;
+      }
+      try {
+        stopBackgroundWork();
+        Path generation =
+            directory.createGeneration(
+                current != null
+                    ? current::linkFiles
+                    : target -> RocksFiles.linkDatabase(retained, target));
+        replaceContents(openGeneration(generation, RocksOptions.Mode.NORMAL, /* replay= */ false));
+      } catch (UncheckedIOException | DamagedDataException | MalformedDataException exception) {
+        LOGGER.warn("Storage cannot be reopened: {}", exception.getMessage());
+        if (current != null) {
+          markUnrecoverable(exception);
+        }
+        return false;
+      }
+      cancelImport();
+      importAbandoned = true;
+      LOGGER.info("Storage was reopened in {}", directory.getPath());
+      return true;
+    }
   }
 
   private void writeDatabase(Path target, List<Mutation> mutations) {
@@ -440,6 +475,10 @@ final class RocksEngine implements Engine {
         current = openGeneration(directory.prepareGeneration());
         database = current;
       }
+      if (importAbandoned) {
+        directory.deleteImportFiles();
+        importAbandoned = false;
+      }
       if (!current.tryWrite(batch.nativeBatch())) {
         return false;
       }
@@ -556,14 +595,16 @@ final class RocksEngine implements Engine {
       LOGGER.info("Storage resumed in {}", directory.getPath());
     } catch (DamagedDataException exception) {
       LOGGER.error("Storage cannot recover: {}", exception.getMessage());
-      synchronized (this) {
-        damage = exception.getMessage();
-        unrecoverable = true;
-        failure = null;
-        redoLog.releaseFirstBatches(redoLog.getBatchCount());
-      }
+      markUnrecoverable(exception);
       throw exception;
     }
+  }
+
+  private synchronized void markUnrecoverable(RuntimeException cause) {
+    damage = cause.getMessage();
+    unrecoverable = true;
+    failure = null;
+    redoLog.releaseFirstBatches(redoLog.getBatchCount());
   }
 
   /** Opens {@code generation} and makes the redo log durable in it; deletes it if that fails. */
@@ -611,11 +652,12 @@ final class RocksEngine implements Engine {
     }
   }
 
-  /** {@code next} shares no file with the current database, so it has none of its damage. */
+  /** Ends the damage of the current database, and discards its unflushed batches. */
   private synchronized void replaceContents(@Nullable RocksDatabase next) {
     replaceDatabase(next);
     damage = null;
     unrecoverable = false;
+    importAbandoned = false;
     scheduleFlush();
   }
 

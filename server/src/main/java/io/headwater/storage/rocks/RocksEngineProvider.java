@@ -329,7 +329,7 @@ public final class RocksEngineProvider implements EngineProvider {
     } catch (DamagedDataException damage) {
       requireOtherReplicas(damage);
       LOGGER.error(
-          "partition={} is damaged; it was moved to {} and will be refilled from other nodes: {}",
+          "partition={} is damaged, and is kept in {} until another node has refilled it: {}",
           groupId,
           directory.quarantineGeneration(),
           damage.getMessage());

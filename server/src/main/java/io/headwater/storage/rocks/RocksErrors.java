@@ -34,11 +34,12 @@ final class RocksErrors {
     String cause = String.valueOf(exception.getMessage());
     String message = "database in %s: %s".formatted(directory, cause);
     Matcher openError = OPEN_ERROR.matcher(cause);
+    boolean failedToOpen = openError.find();
+    if (READ_ERROR.matcher(cause).find() || (failedToOpen && FileDisk.isDeviceError(cause))) {
+      return DamagedDataException.createReadError(message);
+    }
     return hasCode(exception, Status.Code.Corruption)
-            || READ_ERROR.matcher(cause).find()
-            || (openError.find()
-                && (FileDisk.isDeviceError(cause)
-                    || Files.notExists(directory.resolve(openError.group(1)))))
+            || (failedToOpen && Files.notExists(directory.resolve(openError.group(1))))
         ? new DamagedDataException(message)
         : new UncheckedIOException(message, new IOException(exception));
   }

@@ -2,6 +2,7 @@ package io.headwater.storage.rocks;
 
 import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.wal.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -115,17 +116,37 @@ public final class RocksFiles {
   /**
    * Creates {@code target} with the durable contents of the database in {@code source}, which must
    * delete no live file meanwhile.
+   *
+   * @throws DamagedDataException if the device cannot read a manifest file
    */
   static void linkDatabase(Path source, Path target) throws IOException {
     Files.createDirectory(target);
-    DurableFiles.copyFile(source.resolve(CURRENT_FILE), target.resolve(CURRENT_FILE));
+    copyManifestFile(source, target, CURRENT_FILE);
     // Each listing includes every file that the previously copied ones name.
     for (String name : listNames(source)) {
       if (isManifestFile(name) && !name.equals(CURRENT_FILE)) {
-        DurableFiles.copyFile(source.resolve(name), target.resolve(name));
+        try {
+          copyManifestFile(source, target, name);
+        } catch (NoSuchFileException exception) {
+          // The deletion of this obsolete manifest was already scheduled.
+        }
       }
     }
     linkFiles(source, target, RocksFiles::isDataFile);
+  }
+
+  private static void copyManifestFile(Path source, Path target, String name) throws IOException {
+    byte[] content;
+    try {
+      content = Files.readAllBytes(source.resolve(name));
+    } catch (IOException exception) {
+      if (FileDisk.isDeviceError(String.valueOf(exception.getMessage()))) {
+        throw DamagedDataException.createReadError(
+            "cannot read %s: %s".formatted(source.resolve(name), exception.getMessage()));
+      }
+      throw exception;
+    }
+    DurableFiles.createFile(target.resolve(name), content);
   }
 
   /** Creates durable hard links in {@code target} to the selected files of {@code source}. */

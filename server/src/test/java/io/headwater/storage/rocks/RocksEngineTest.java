@@ -398,6 +398,41 @@ class RocksEngineTest {
     verifyQuarantineRecovers();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "MANIFEST"})
+  void reopensTheFilesThatItSetAsideOnceTheyAreReadable(String namePart) throws Exception {
+    writeRecords(nodeStore.openPartition(1), 10, 300);
+    writeRecords(store, 10, 300);
+    closeStore();
+    Path file = TestStores.listFiles(directory.resolve("0"), namePart).getFirst();
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, createRecord(1, content.length - 1));
+    verifyQuarantineRecovers();
+    store = nodeStore.openPartition(0);
+    store.reopenFiles();
+    assertThat(store.getHeader()).isNull();
+
+    Files.write(directory.resolve("0/damaged").resolve(file.getFileName()), content);
+    store.reopenFiles();
+
+    assertThat(store.getKeyCount()).isEqualTo(10);
+    assertThat(store.getRecord(createKey(9))).isEqualTo(createRecord(9, 300));
+    writeRecords(store, 11, 300);
+    waitForFlush(store);
+    assertThat(directory.resolve("0/damaged")).doesNotExist();
+  }
+
+  @Test
+  void unreadableManifestIsDamage() throws IOException {
+    Path source = Files.createDirectory(parentDirectory.resolve("source"));
+    Files.writeString(source.resolve("CURRENT"), "MANIFEST-000005\n");
+    // Reading an unmapped address yields EIO.
+    Files.createSymbolicLink(source.resolve("MANIFEST-000005"), Path.of("/proc/self/mem"));
+    assertThatThrownBy(() -> RocksFiles.linkDatabase(source, parentDirectory.resolve("target")))
+        .isInstanceOfSatisfying(
+            DamagedDataException.class, damage -> assertThat(damage.isReadError()).isTrue());
+  }
+
   @Test
   void concurrentReadersSeeNeitherDamageNorStaleRecords() throws Exception {
     int keyCount = 8;

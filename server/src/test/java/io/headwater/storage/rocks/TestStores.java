@@ -18,6 +18,7 @@ import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
 import io.headwater.storage.migration.MigrationHost;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -119,9 +120,13 @@ public final class TestStores {
             Engine.class.getClassLoader(),
             new Class<?>[] {Engine.class},
             (_, method, arguments) -> {
-              Object result = method.invoke(engine, arguments);
-              observer.accept(method.getName(), arguments);
-              return result;
+              try {
+                Object result = method.invoke(engine, arguments);
+                observer.accept(method.getName(), arguments);
+                return result;
+              } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+              }
             });
   }
 
