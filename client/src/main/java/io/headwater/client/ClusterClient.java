@@ -67,6 +67,7 @@ public final class ClusterClient implements AutoCloseable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final SlotMap slotMap = new SlotMap();
   private final Map<InetSocketAddress, NodeConnection> connections = new HashMap<>();
+  private final Map<InetSocketAddress, Long> connectionCounts = new HashMap<>();
   private List<Request> delayedRequests = new ArrayList<>();
   private boolean slotMapStale = true;
   private int refreshesInFlight;
@@ -197,6 +198,14 @@ public final class ClusterClient implements AutoCloseable {
     return replies;
   }
 
+  /**
+   * Returns how many connections to {@code node} were opened. The commands between two equal counts
+   * shared one connection, which {@code WATCH} requires.
+   */
+  public CompletableFuture<Long> getConnectionCount(InetSocketAddress node) {
+    return CompletableFuture.supplyAsync(() -> connectionCounts.getOrDefault(node, 0L), eventLoop);
+  }
+
   /** Returns the known nodes of {@code key}, leader first; empty until its slot is known. */
   public CompletableFuture<List<InetSocketAddress>> findNodes(byte[] key) {
     return CompletableFuture.supplyAsync(
@@ -294,6 +303,7 @@ public final class ClusterClient implements AutoCloseable {
             && System.nanoTime() - connection.getFailureNanos() > TICK_NANOS)) {
       connection = new NodeConnection(node, eventLoop, options, openChannels);
       connections.put(node, connection);
+      connectionCounts.merge(node, 1L, Long::sum);
     }
     return connection;
   }

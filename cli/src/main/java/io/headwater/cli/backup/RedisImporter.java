@@ -1,6 +1,7 @@
 package io.headwater.cli.backup;
 
 import static io.headwater.cli.backup.TransactionClient.createCommand;
+import static io.headwater.client.ClusterClient.encodeCommand;
 
 import io.headwater.cli.backup.RedisReader.Entry;
 import io.headwater.client.Reply;
@@ -9,7 +10,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -23,10 +27,13 @@ public final class RedisImporter {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_COPY_ATTEMPTS = 3;
   private static final List<String> PERMANENT_ERRORS = List.of("READONLY", "NOAUTH", "NOPERM");
 
   /** In {@code CLUSTER NODES}, such as {@code [77->-NODE]} or {@code [77-<-NODE]}. */
   private static final Pattern MIGRATING_SLOT = Pattern.compile("\\[(\\d+)-[<>]-");
+
+  private static final Pattern EPOCH_FIELD = Pattern.compile("(?m)^epoch:(\\d+)");
 
   private final TransactionClient redis;
   private final TransactionClient target;
@@ -40,7 +47,9 @@ public final class RedisImporter {
 
   /** Unless {@code overwrite} is set, it refuses a target that has keys. */
   public void importKeys(boolean overwrite) throws IOException, InterruptedException {
-    for (InetSocketAddress node : target.listPrimaries()) {
+    List<InetSocketAddress> targetNodes = target.listPrimaries();
+    long initialEpoch = readTargetEpoch(targetNodes);
+    for (InetSocketAddress node : targetNodes) {
       if (!overwrite && target.runCommand(node, "DBSIZE").getLong() > 0) {
         throw new IOException(
             "the target site has keys, and an import replaces those of the same name; confirm with --overwrite");
@@ -59,6 +68,27 @@ public final class RedisImporter {
       report.addWarning(
           "slots moved during the import, so the scan may have missed keys; repeat the import");
     }
+    long finalEpoch = readTargetEpoch(targetNodes);
+    if (finalEpoch != initialEpoch) {
+      report.addWarning(
+          "the target's epoch changed from %d to %d during the import, and a failover can lose imported keys; repeat the import with --overwrite at the source"
+              .formatted(initialEpoch, finalEpoch));
+    }
+  }
+
+  /** Returns the highest epoch that one of the reachable {@code nodes} knows. */
+  private long readTargetEpoch(List<InetSocketAddress> nodes) throws IOException {
+    var replies =
+        nodes.stream()
+            .map(node -> target.sendCommand(node, encodeCommand("INFO", "replication")))
+            .toList();
+    return replies.stream()
+        .map(CompletableFuture::join)
+        .filter(Reply::isSuccess)
+        .flatMap(reply -> EPOCH_FIELD.matcher(String.valueOf(reply.getText())).results())
+        .map(match -> Long.valueOf(match.group(1)))
+        .max(Long::compare)
+        .orElseThrow(() -> new IOException("no node of the target site reports its epoch"));
   }
 
   /**
@@ -99,22 +129,38 @@ public final class RedisImporter {
     writeEntries(
             entries.stream().filter(entry -> !entry.chunked).toList(),
             RedisImporter::createCommands)
+        .keySet()
         .forEach(entry -> reportImportedKey(entry, entry.type.computeValueBytes(entry.elements)));
     for (Entry entry : entries.stream().filter(candidate -> candidate.chunked).toList()) {
-      long valueBytes =
-          new CollectionCopier(
-                  reader, entry, commands -> !writeEntries(List.of(entry), _ -> commands).isEmpty())
-              .copyCollection();
-      if (valueBytes >= 0) {
-        reportImportedKey(entry, valueBytes);
-      }
+      importCollection(reader, entry);
     }
   }
 
-  /** Runs a transaction for each of {@code entries}, and returns those that were not skipped. */
-  private List<Entry> writeEntries(List<Entry> entries, Function<Entry, List<byte[][]>> commands)
+  private void importCollection(RedisReader reader, Entry entry)
       throws IOException, InterruptedException {
-    List<Entry> written = new ArrayList<>();
+    for (int attempt = 0; attempt < MAX_COPY_ATTEMPTS; attempt++) {
+      var copier =
+          new CollectionCopier(
+              reader.createChunkReader(entry),
+              entry,
+              commands -> writeEntries(List.of(entry), _ -> commands).get(entry));
+      CollectionCopier.Result result = copier.copyCollection();
+      if (result == CollectionCopier.Result.COPIED) {
+        reportImportedKey(entry, copier.getWrittenBytes());
+      }
+      if (result != CollectionCopier.Result.UNCONFIRMED) {
+        return;
+      }
+    }
+    throw new IOException(
+        "writing key %s failed: the target had an incomplete copy after each of %d attempts"
+            .formatted(new Key(entry.key), MAX_COPY_ATTEMPTS));
+  }
+
+  /** Runs a transaction for each of {@code entries}, and returns the replies of those not skipped. */
+  private Map<Entry, Reply> writeEntries(List<Entry> entries, Function<Entry, List<byte[][]>> commands)
+      throws IOException, InterruptedException {
+    Map<Entry, Reply> written = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     List<Entry> remaining = entries;
     while (!remaining.isEmpty()) {
@@ -127,7 +173,7 @@ public final class RedisImporter {
         Entry entry = remaining.get(index);
         Reply reply = replies.get(index).join();
         if (reply.isSuccess()) {
-          written.add(entry);
+          written.put(entry, reply);
         } else if (reply.error().contains("exceeds the limit")) {
           report.skipKey(entry.key, "too large: " + reply.error());
         } else if (System.nanoTime() - deadlineNanos > 0

@@ -36,6 +36,9 @@ final class RedisReader {
     /** What the reply can have beyond {@link #estimatedBytes}, if the value is compressed. */
     long maxExpansionBytes;
 
+    /** An upper bound of a reply with all elements. */
+    long maxWholeReplyBytes;
+
     List<byte[]> elements = List.of();
     long expiryMillis;
 
@@ -45,12 +48,17 @@ final class RedisReader {
     /** The number of entries, or of a string's bytes. */
     long length;
 
-    /** Whether the value must be read with {@link #readChunk}. */
+    /** Whether the value must be read with a {@link ChunkReader}. */
     boolean chunked;
 
     Entry(byte[] key, RedisType type) {
       this.key = key;
       this.type = type;
+    }
+
+    /** Returns an entry for the same key, without sizes or a value. */
+    Entry copyKey() {
+      return new Entry(key, type);
     }
   }
 
@@ -64,9 +72,6 @@ final class RedisReader {
 
   /** A larger estimate would block the server for too long. */
   private static final long MAX_WHOLE_REPLY_BYTES = 512 << 20;
-
-  /** An evicting server must have room for a chunk with a few entries of the largest size. */
-  private static final long MAX_CHUNK_BYTES = 4L * Records.MAX_PAYLOAD_BYTES;
 
   private static final int MAX_PAGE_SIZE = 2000;
   private static final long MAX_BATCH_BYTES = 8 << 20;
@@ -151,27 +156,11 @@ final class RedisReader {
     String cursor = "0";
     refreshState();
     do {
-      long maxBatchBytes =
-          Math.clamp(state.freeBytes() / FREE_MEMORY_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
-      String pageSize = Long.toString(Math.min(MAX_PAGE_SIZE, maxBatchBytes / KEY_OVERHEAD_BYTES));
+      String pageSize =
+          Long.toString(Math.min(MAX_PAGE_SIZE, getBatchLimit() / KEY_OVERHEAD_BYTES));
       List<?> page = client.runCommand(node, "SCAN", cursor, "COUNT", pageSize).getList();
       cursor = new String(convertElements(page.get(0)).getFirst(), US_ASCII);
-      List<Entry> batch = new ArrayList<>();
-      long batchBytes = 0;
-      long expansionBytes = 0;
-      for (Entry entry : readSizes(readTypes(convertElements(page.get(1))))) {
-        if (batchBytes + entry.estimatedBytes > maxBatchBytes
-            || expansionBytes + entry.maxExpansionBytes > getExpansionLimit()) {
-          handler.handleBatch(readValues(batch));
-          batch.clear();
-          batchBytes = 0;
-          expansionBytes = 0;
-        }
-        batch.add(entry);
-        batchBytes += entry.estimatedBytes;
-        expansionBytes += entry.maxExpansionBytes;
-      }
-      handler.handleBatch(readValues(batch));
+      readEntries(readTypes(convertElements(page.get(1))), handler);
       refreshState();
     } while (!cursor.equals("0"));
     if (state.evictedKeyCount() != initialState.evictedKeyCount()) {
@@ -181,11 +170,40 @@ final class RedisReader {
     }
   }
 
+  ChunkReader createChunkReader(Entry entry) {
+    return new ChunkReader(this, client, node, report, entry);
+  }
+
+  /** Values can grow while a batch is handled, so each later batch is measured again. */
+  private void readEntries(List<Entry> entries, BatchHandler handler)
+      throws IOException, InterruptedException {
+    List<List<Entry>> batches = new ArrayList<>(List.of(new ArrayList<>()));
+    long batchBytes = 0;
+    long expansionBytes = 0;
+    for (Entry entry : readSizes(entries.stream().map(Entry::copyKey).toList())) {
+      if (!batches.getLast().isEmpty()
+          && (batchBytes + entry.estimatedBytes > getBatchLimit()
+              || expansionBytes + entry.maxExpansionBytes > getExpansionLimit())) {
+        batches.add(new ArrayList<>());
+        batchBytes = 0;
+        expansionBytes = 0;
+      }
+      batches.getLast().add(entry);
+      batchBytes += entry.estimatedBytes;
+      expansionBytes += entry.maxExpansionBytes;
+    }
+    handler.handleBatch(readValues(batches.removeFirst()));
+    while (!batches.isEmpty()) {
+      refreshState();
+      readEntries(batches.removeFirst(), handler);
+    }
+  }
+
   private OriginState readState() throws IOException {
     return OriginState.parseInfo(client.readInfo(node, "default"));
   }
 
-  private void refreshState() throws IOException {
+  void refreshState() throws IOException {
     state = readState();
     if (!state.runId().equals(initialState.runId())) {
       throw new IOException(
@@ -254,14 +272,18 @@ final class RedisReader {
       }
       if (entry.type == RedisType.LIST && minBytes <= Records.MAX_PAYLOAD_BYTES) {
         boundListReply(entry, length, usage);
+      } else if (entry.type == RedisType.LIST) {
+        entry.maxExpansionBytes = usage * MAX_COMPRESSION_RATIO;
       }
+      entry.maxWholeReplyBytes = entry.estimatedBytes + entry.maxExpansionBytes;
       if (isDivisible(entry)
           && (minBytes > Records.MAX_PAYLOAD_BYTES
               || entry.estimatedBytes > MAX_WHOLE_REPLY_BYTES)) {
         entry.chunked = true;
-        entry.estimatedBytes = Math.min(entry.estimatedBytes, MAX_CHUNK_BYTES);
+        entry.estimatedBytes = 0;
+        entry.maxExpansionBytes = 0;
       }
-      if ((entry.chunked || checkSize(entry, minBytes)) && checkFreeMemory(entry)) {
+      if (entry.chunked || (checkSize(entry, minBytes) && checkFreeMemory(entry))) {
         accepted.add(entry);
       }
     }
@@ -272,45 +294,23 @@ final class RedisReader {
     return entry.type != RedisType.STRING && entry.length > 1;
   }
 
-  /**
-   * Replaces the elements of {@code entry} with about {@code count} entries from {@code cursor}.
-   * Returns the next cursor, which is 0 at the end, or null if the key was skipped.
-   */
-  @Nullable String readChunk(Entry entry, String cursor, long count) throws IOException {
-    Reply reply =
-        client.sendCommand(node, entry.type.createChunkCommand(entry.key, cursor, count)).join();
-    if (!checkReply(entry.key, reply)) {
-      return null;
-    }
-    if (entry.type == RedisType.LIST) {
-      entry.elements = convertElements(reply.value());
-      return entry.elements.size() < count ? "0" : Long.toString(Long.parseLong(cursor) + count);
-    }
-    entry.elements = convertElements(reply.getList().get(1));
-    return entry.elements.isEmpty() || checkFieldExpiry(entry)
-        ? new String(convertElements(reply.getList().get(0)).getFirst(), US_ASCII)
-        : null;
-  }
-
-  /**
-   * Reads the expiry time of {@code entry}, whose chunks had {@code count} entries. Returns false
-   * if the key has vanished or was skipped.
-   */
-  boolean finishChunks(Entry entry, long count) throws IOException {
+  /** Reads the expiry time of {@code entry}. Returns false if it has vanished or was skipped. */
+  boolean readExpiry(Entry entry) throws IOException {
     Reply expiry = client.sendCommand(node, createExpiryCommand(entry)).join();
     if (!checkReply(entry.key, expiry)) {
       return false;
     }
-    if (count == 0 || expiry.getLong() == ABSENT_KEY_EXPIRY) {
+    if (expiry.getLong() == ABSENT_KEY_EXPIRY) {
       report.countVanishedKey();
-      return false;
-    }
-    if (entry.type == RedisType.LIST && count != entry.length) {
-      report.skipKey(entry.key, "it changed its length during the import; repeat the import");
       return false;
     }
     storeValue(entry, entry.elements, expiry.getLong());
     return true;
+  }
+
+  /** Returns the bytes that pipelined replies may have together. */
+  long getBatchLimit() {
+    return Math.clamp(state.freeBytes() / FREE_MEMORY_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   private long getExpansionLimit() {
@@ -359,7 +359,8 @@ final class RedisReader {
     return OptionalLong.of(byteCount);
   }
 
-  private long getReplyLimit() {
+  /** Returns the size above which one reply could make the server evict keys. */
+  long getReplyLimit() {
     return state.canEvict() ? Math.max(MIN_BATCH_BYTES, state.freeBytes() / 2) : Long.MAX_VALUE;
   }
 
@@ -479,16 +480,23 @@ final class RedisReader {
   private boolean checkFreeMemory(Entry entry) {
     boolean fits = entry.estimatedBytes <= getReplyLimit();
     if (!fits) {
-      report.skipKey(
+      skipForLowMemory(
           entry.key,
-          "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction. For a list, this is the worst case unless DUMP or, from Redis 7, EVAL is permitted"
-              .formatted(entry.estimatedBytes, node));
+          entry.estimatedBytes,
+          ". For a list, this is the worst case unless DUMP or, from Redis 7, EVAL is permitted");
     }
     return fits;
   }
 
+  void skipForLowMemory(byte[] key, long replyBytes, String suffix) {
+    report.skipKey(
+        key,
+        "low memory: reading about %d bytes could make %s evict keys; raise its maxmemory or set maxmemory-policy noeviction%s"
+            .formatted(replyBytes, node, suffix));
+  }
+
   /** Skips a hash with expiring fields, which would otherwise never expire. */
-  private boolean checkFieldExpiry(Entry entry) throws IOException {
+  boolean checkFieldExpiry(Entry entry) throws IOException {
     if (!hasFieldExpiry || entry.type != RedisType.HASH) {
       return true;
     }
@@ -512,7 +520,7 @@ final class RedisReader {
   }
 
   /** Returns whether {@code reply} succeeded. An error that is not about this key is thrown. */
-  private boolean checkReply(byte[] key, Reply reply) throws IOException {
+  boolean checkReply(byte[] key, Reply reply) throws IOException {
     if (Stream.of("WRONGTYPE", "MOVED ", "ASK ").anyMatch(reply.error()::startsWith)) {
       report.skipKey(key, "it changed its type or node during the import; repeat the import");
       return false;
@@ -521,7 +529,7 @@ final class RedisReader {
     return true;
   }
 
-  private static List<byte[]> convertElements(@Nullable Object value) {
+  static List<byte[]> convertElements(@Nullable Object value) {
     return switch (value) {
       case null -> List.of();
       case List<?> elements -> elements.stream().map(byte[].class::cast).toList();

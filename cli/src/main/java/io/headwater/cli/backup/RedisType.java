@@ -45,11 +45,19 @@ enum RedisType {
     return this == HASH || this == ZSET ? 2 : 1;
   }
 
+  String getLengthCommandName() {
+    return lengthCommand;
+  }
+
+  String getChunkCommandName() {
+    return this == LIST ? readCommand : name().charAt(0) + "SCAN";
+  }
+
   /** Returns the command that reads about {@code count} entries. A list's cursor is an index. */
   byte[][] createChunkCommand(byte[] key, String cursor, long count) {
     return this == LIST
         ? createCommand(readCommand, key, cursor, Long.toString(Long.parseLong(cursor) + count - 1))
-        : createCommand(name().charAt(0) + "SCAN", key, cursor, "COUNT", Long.toString(count));
+        : createCommand(getChunkCommandName(), key, cursor, "COUNT", Long.toString(count));
   }
 
   byte[][] createLengthCommand(byte[] key) {

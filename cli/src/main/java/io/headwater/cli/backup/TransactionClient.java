@@ -68,6 +68,10 @@ public final class TransactionClient implements AutoCloseable {
     client.refreshSlots().join();
   }
 
+  long getConnectionCount(InetSocketAddress node) {
+    return client.getConnectionCount(node).join();
+  }
+
   String readInfo(InetSocketAddress node, String section) throws IOException {
     return String.valueOf(runCommand(node, "INFO", section).getText());
   }

@@ -33,11 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports from real Valkey servers. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
-class ImportTest {
+class ImportTest extends ImportTestBase {
   private static final int MAX_VALUE_BYTES = 16 << 20;
   private static final String BINARY_TEXT = "a\0\r\n\u00ff";
-
-  @RegisterExtension final TestDeployment deployment = new TestDeployment();
 
   @Test
   void importsEveryTypeAndReportsWhatItCannotTake() throws IOException {
@@ -342,11 +340,6 @@ class ImportTest {
     assertThat(readPeakMemoryBytes(valkey)).isLessThan(40 << 20);
   }
 
-  private static long readPeakMemoryBytes(SiteClient valkey) {
-    String info = valkey.sendToNode(valkey.getNodes().getFirst(), "INFO").join().getText();
-    return Long.parseLong(info.replaceFirst("(?s).*used_memory_peak:(\\d+).*", "$1"));
-  }
-
   @Test
   void restartOrEvictionAtTheOriginFailsTheImport() throws IOException {
     deployment.start(1, 1);
@@ -503,57 +496,5 @@ class ImportTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private CommandResult runImport(String address, String... options) throws IOException {
-    return deployment.runAdmin(
-        SOURCE,
-        Stream.concat(Stream.of("import", "--json", "--from", address), Stream.of(options))
-            .toArray(String[]::new));
-  }
-
-  /** Asserts that {@code command} succeeds, and returns its reply as text. */
-  private static String runCommand(SiteClient client, String... command) {
-    Reply reply = client.sendCommand(command).join();
-    assertThat(reply.error()).as(command[0]).isEmpty();
-    return formatValue(reply.value());
-  }
-
-  private static String formatValue(Object value) {
-    return switch (value) {
-      case byte[] bytes -> SiteClient.decodeValue(bytes);
-      case List<?> elements -> elements.stream().map(ImportTest::formatValue).toList().toString();
-      case null, default -> String.valueOf(value);
-    };
-  }
-
-  /** Starts a server on a free port, with its cluster bus on the next, and returns its address. */
-  private String startValkey(String... options) throws IOException {
-    var program = ExternalProgram.findProgram("valkey-server", deployment.getScratchDirectory());
-    int port = deployment.reservePorts(1, 1);
-    Path directory = Files.createTempDirectory(deployment.getScratchDirectory(), "valkey-");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                program.executable().toString(),
-                "--bind",
-                "127.0.0.1",
-                "--save",
-                "",
-                "--port",
-                Integer.toString(port),
-                "--cluster-port",
-                Integer.toString(port + 1)));
-    command.addAll(List.of(options));
-    Path logFile = directory.resolve("output.log");
-    Process process =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
-    deployment.registerResource(process::destroyForcibly);
-    awaitCondition().until(() -> Files.readString(logFile).contains("Ready to accept connections"));
-    return "127.0.0.1:" + port;
   }
 }
