@@ -14,10 +14,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the commands of docs/using/recipes.md in order, and compares the replies with the page. */
 class RecipesTest {
-  private static final Path PAGE = Path.of("../docs/using/recipes.md");
+  static final Path PAGE = Path.of("../docs/using/recipes.md");
   private static final int PAGE_BASE_PORT = 7000;
   private static final Pattern PORT = Pattern.compile("\\b70\\d\\d\\b");
-  private static final Pattern SCRIPT =
+  static final Pattern SCRIPT =
       Pattern.compile("```lua\\n((?:#!.*\\n)?-- (\\w+\\.lua)[^`]*)```");
 
   /** A command after the prompt, and the lines up to the next prompt or the end of its block. */
