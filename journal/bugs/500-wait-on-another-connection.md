@@ -13,4 +13,4 @@
 - **Fix.** Each leader takes its applied position after a read barrier, because a write is acknowledged before it is applied. The evaluated position
   would need no barrier, but may never commit ([bug 103](103-wait-on-uncommitted-position.md)). The first answer fixes the position, so that later writes cannot prolong the wait.
 - **Cost,** not measured. One message to each node per wait, and an early flush of each stream with unconfirmed writes. Calls with equal arguments share a wait per 10 ms.
-- **Limit.** A site that has already rolled a write back cannot tell that a `WAIT` on another connection refers to it.
+- A write that the site had already rolled back remained uncovered until [bug 741](741-wait-after-rollback.md).

@@ -12,8 +12,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** The {@link ConfirmationQuery}s that wait at a partition's leader. */
 final class ConfirmationWaiters {
+  /** Which writes a query is about. */
+  enum Scope {
+    /** Those of the present history through its position. */
+    POSITION,
+    /** Also those that the site had acknowledged and has rolled back. */
+    SITE
+  }
+
   private record Waiter(
-      ConfirmationQuery query, long startNanos, CompletableFuture<Confirmation> result) {}
+      ConfirmationQuery query, Scope scope, long startNanos, CompletableFuture<Confirmation> result) {}
 
   private record PositionRead(long startNanos, CompletableFuture<Version> result) {}
 
@@ -29,8 +37,8 @@ final class ConfirmationWaiters {
     this.replies = replies;
   }
 
-  void addWaiter(ConfirmationQuery query, CompletableFuture<Confirmation> result) {
-    var waiter = new Waiter(query, context.clock().getNanoTime(), result);
+  void addWaiter(ConfirmationQuery query, Scope scope, CompletableFuture<Confirmation> result) {
+    var waiter = new Waiter(query, scope, context.clock().getNanoTime(), result);
     if (!tryAnswerWaiter(waiter)) {
       waiters.add(waiter);
       view.getSinkNames().forEach(replies::scheduleFlush);
@@ -70,8 +78,14 @@ final class ConfirmationWaiters {
 
   private boolean tryAnswerWaiter(Waiter waiter) {
     ConfirmationQuery query = waiter.query;
-    Set<String> sinkNames = view.listConfirmedSinks(query.position());
-    if (view.isLost(query.position())) {
+    boolean coversSite = waiter.scope == Scope.SITE;
+    boolean rolledBack = coversSite && view.hasLostWrites();
+    Set<String> sinkNames =
+        rolledBack || (coversSite && view.isListingLostWrites())
+            ? Set.of()
+            : view.listConfirmedSinks(query.position());
+    // Libraries probe with WAIT 0, whose count of 0 claims nothing.
+    if (view.isLost(query.position()) || (rolledBack && query.requiredCount() > 0)) {
       waiter.result.complete(Confirmation.LOST);
     } else if (sinkNames.size() >= query.requiredCount()
         || context.hasElapsed(Duration.ofMillis(query.timeoutMillis()), waiter.startNanos)) {

@@ -3,6 +3,7 @@ package io.headwater.forwarding;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
+import io.headwater.forwarding.ConfirmationWaiters.Scope;
 import io.headwater.forwarding.SiteConfirmationQuery.Answer;
 import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
@@ -87,10 +88,15 @@ public final class NodeForwarder implements CrossSiteService {
 
   /** Like {@link #awaitConfirmations}, but fails unless this node leads {@code partition}. */
   public CompletableFuture<Confirmation> queryLocalLeader(int partition, ConfirmationQuery query) {
+    return queryLocalLeader(partition, query, Scope.POSITION);
+  }
+
+  private CompletableFuture<Confirmation> queryLocalLeader(
+      int partition, ConfirmationQuery query, Scope scope) {
     var result = new CompletableFuture<Confirmation>();
     runOnLeader(
         partition,
-        forwarder -> forwarder.waiters.addWaiter(query, result),
+        forwarder -> forwarder.waiters.addWaiter(query, scope, result),
         () -> result.completeExceptionally(new ReplicationControl.NotLeaderException(partition)));
     return result;
   }
@@ -112,7 +118,7 @@ public final class NodeForwarder implements CrossSiteService {
                 queryLocalLeader(
                         partition,
                         new ConfirmationQuery(
-                            position, query.requiredCount(), query.timeoutMillis()))
+                            position, query.requiredCount(), query.timeoutMillis()), Scope.SITE)
                     .thenApply(confirmation -> new Answer(position, confirmation)));
   }
 

@@ -8,6 +8,7 @@ import io.headwater.replication.protocol.History;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkSets;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.StreamSender;
@@ -126,6 +127,16 @@ public final class LeaderView {
   public boolean isLost(Version position) {
     History history = getAppliedState().history;
     return history.getLastEpoch() > position.epoch() && !history.containsVersion(position);
+  }
+
+  /** Returns whether the partition lists lost writes that were neither applied nor discarded. */
+  public boolean hasLostWrites() {
+    return getAppliedState().incidents.countWrites(UnresolvedWrite.Kind.LOST) > 0;
+  }
+
+  /** Returns whether a repair may list further lost writes. */
+  public boolean isListingLostWrites() {
+    return getAppliedState().incidents.export != null;
   }
 
   /** Returns whether this site serves reads and its stream has passed {@code position}. */

@@ -28,15 +28,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One {@code WAIT numsinks timeout}: replies with the number of sinks that hold every write that
  * the site acknowledged before it. Cluster clients and pools choose its connection themselves, so
- * the writes of that connection do not suffice. Those are checked too, because a promotion may have
- * lost them earlier.
+ * the writes of that connection do not suffice, and it fails while the site lists lost writes. The
+ * connection's own writes are checked too, because an operator may have discarded them.
  */
 public final class WaitCommand {
   public static final String LOST_ERROR =
       "ERR a promotion may have lost an earlier write of this connection";
 
   public static final String SITE_LOST_ERROR =
-      "ERR a promotion has lost a write that this site acknowledged before WAIT";
+      "ERR a promotion may have lost a write that this site acknowledged before WAIT; WAIT fails here until the site's lost writes are applied or discarded";
 
   /** How long after the command's timeout a leader's answer still counts. */
   private static final long ANSWER_GRACE_MILLIS = 1000;
