@@ -22,6 +22,18 @@ A library can learn of the change on another connection, or refresh its map beca
 The new leader then receives the same bytes as from a client that never sent `WATCH`, and nothing identifies two connections as one library's.
 It must commit that client's transaction, so it commits this one.
 
+### Why no server can fix it
+
+Grant the site full knowledge: every `WATCH` is replicated before its reply. Compare two runs on one host, with one library, which sends no identifier of its instance.
+
+1. Client A sends `WATCH k` on connection 1. The leader changes and `k` is written. After a delay, A sends `MULTI`, `SET k`, `EXEC` on connection 2.
+2. The same, but A abandons its watch, as code that returns early does. Client B, which watches nothing, sends that transaction on connection 2.
+
+Every node receives the same bytes at the same times, so both runs get the same reply. Run 1 forbids a commit, so B is refused too.
+Any number of B's repetitions can precede A's transaction, and the delay has no bound. Connection 1 closing proves nothing, because a crash of the former leader closes it in run 1.
+So a server that never loses the update must refuse every unwatched transaction on `k` for ever after one abandoned watch. A limit on time or on the number of refusals only makes the loss rarer, and fails correct clients meanwhile.
+The fix belongs in the library, which alone knows that both connections are one caller's.
+
 | Option, rejected by reasoning | Why it fails |
 |---|---|
 | Refuse unwatched transactions while another node has a moved watch on the slot | The library never ends that watch, so correct clients fail without end. A crashed node reports no watch. |
