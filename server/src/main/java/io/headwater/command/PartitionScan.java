@@ -59,6 +59,15 @@ public record PartitionScan(
     }
   }
 
+  /** A page has a key whose state {@link Failure#UNCONFIRMED_READ} withholds. */
+  public static final class UnconfirmedKeyException extends RuntimeException {
+    public static final String MESSAGE = "the page has an unconfirmed synchronous key";
+
+    public UnconfirmedKeyException() {
+      super(MESSAGE);
+    }
+  }
+
   private static final class AwaitingSinksException extends Exception {}
 
   /** Runs a scan on the node that leads its partition. Thread-safe. */

@@ -21,7 +21,10 @@ final class ConfirmationWaiters {
   }
 
   private record Waiter(
-      ConfirmationQuery query, Scope scope, long startNanos, CompletableFuture<Confirmation> result) {}
+      ConfirmationQuery query,
+      Scope scope,
+      long startNanos,
+      CompletableFuture<Confirmation> result) {}
 
   private record PositionRead(long startNanos, CompletableFuture<Version> result) {}
 

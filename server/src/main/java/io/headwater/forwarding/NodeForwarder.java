@@ -118,7 +118,8 @@ public final class NodeForwarder implements CrossSiteService {
                 queryLocalLeader(
                         partition,
                         new ConfirmationQuery(
-                            position, query.requiredCount(), query.timeoutMillis()), Scope.SITE)
+                            position, query.requiredCount(), query.timeoutMillis()),
+                        Scope.SITE)
                     .thenApply(confirmation -> new Answer(position, confirmation)));
   }
 

@@ -45,7 +45,9 @@ final class ClientSession implements Session, ConnectionHandler, TaskRouter.List
   ClientSession(ServerState server, Dispatcher dispatcher, Connection connection) {
     this.server = server;
     this.connection = connection;
-    settings = new ClientSettings(server.lastSessionId.incrementAndGet(), server.node.clock());
+    settings =
+        new ClientSettings(
+            server.lastSessionId.incrementAndGet(), server.node.clock(), server.node.getTopology());
     authentication = new Authentication(connection, server.security);
     router = new TaskRouter(connection, dispatcher, this);
     subscriptions = new Subscriptions(connection, settings, server.node, server.broker);

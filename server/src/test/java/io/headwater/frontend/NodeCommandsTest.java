@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.headwater.frontend.commands.SlowLog;
 import io.headwater.keyspace.Failure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that concern all keys or all connections of a node. */
 class NodeCommandsTest {
@@ -43,6 +46,36 @@ class NodeCommandsTest {
                 client.callCommands(Collections.nCopies(50, "RANDOMKEY").toArray(String[]::new))))
         .hasSizeGreaterThan(5);
     assertThat(client.callCommands("FLUSHALL", "DBSIZE")).containsExactly("+OK", ":0");
+  }
+
+  @Test
+  void keysCoversAPartitionUntilTheConnectionKnowsItsNewLeader() throws IOException {
+    server.peersAnswerScans = true;
+    WireClient idleClient = server.connectClient();
+    idleClient.callCommand("SET a 1");
+    server.setLeaders(false, _ -> 1);
+    WireClient laterClient = server.connectClient();
+    await()
+        .until(
+            () -> {
+              server.clockOffsetNanos.addAndGet(Duration.ofMinutes(12).toNanos());
+              return laterClient.callCommand("KEYS *").elements().isEmpty();
+            });
+
+    assertThat(idleClient.callCommand("KEYS *").getTexts()).containsExactly("a");
+    idleClient.callCommand("CLUSTER SLOTS");
+    assertThat(idleClient.callCommand("KEYS *").elements()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SCAN 0", "KEYS *", "RANDOMKEY"})
+  void scanReportsAnUnconfirmedSynchronousKey(String command) throws IOException {
+    server.service.holding = true;
+    client.sendCommands(command);
+
+    server.service.takeSubmission().operation().onFailure(Failure.UNCONFIRMED_READ);
+
+    assertThat(client.readReply().toString()).startsWith("-NOREPLICAS");
   }
 
   /** The expected errors are those of Valkey 9.1. */

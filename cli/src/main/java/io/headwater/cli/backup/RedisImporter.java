@@ -157,8 +157,11 @@ public final class RedisImporter {
             .formatted(new Key(entry.key), MAX_COPY_ATTEMPTS));
   }
 
-  /** Runs a transaction for each of {@code entries}, and returns the replies of those not skipped. */
-  private Map<Entry, Reply> writeEntries(List<Entry> entries, Function<Entry, List<byte[][]>> commands)
+  /**
+   * Runs a transaction for each of {@code entries}, and returns the replies of those not skipped.
+   */
+  private Map<Entry, Reply> writeEntries(
+      List<Entry> entries, Function<Entry, List<byte[][]>> commands)
       throws IOException, InterruptedException {
     Map<Entry, Reply> written = new LinkedHashMap<>();
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();

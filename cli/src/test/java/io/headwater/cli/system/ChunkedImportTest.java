@@ -166,7 +166,8 @@ class ChunkedImportTest extends ImportTestBase {
   }
 
   private void assertEqualReplies(SiteClient valkey, String... command) throws IOException {
-    assertThat(runCommand(deployment.getClient(SOURCE), command).equals(runCommand(valkey, command)))
+    assertThat(
+            runCommand(deployment.getClient(SOURCE), command).equals(runCommand(valkey, command)))
         .as(String.join(" ", command))
         .isTrue();
   }

@@ -1,35 +1,17 @@
 package io.headwater.cli.system;
 
-import static io.headwater.cli.system.ExpectedData.createKeys;
 import static io.headwater.cli.system.TestDeployment.SOURCE;
 import static io.headwater.cli.system.TestDeployment.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.headwater.client.Reply;
-import io.headwater.node.Node;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts Valkey servers and imports from them. */
 abstract class ImportTestBase {
@@ -57,7 +39,8 @@ abstract class ImportTestBase {
   private static String formatValue(Object value) {
     return switch (value) {
       case byte[] bytes -> SiteClient.decodeValue(bytes);
-      case List<?> elements -> elements.stream().map(ImportTestBase::formatValue).toList().toString();
+      case List<?> elements ->
+          elements.stream().map(ImportTestBase::formatValue).toList().toString();
       case null, default -> String.valueOf(value);
     };
   }

@@ -65,9 +65,7 @@ class RecipeConservationTest {
   @Test
   void itemsAndGoldAreConservedAndEveryReplyIsFinal() throws IOException {
     deployment.start(
-        3,
-        1,
-        findGroup("(?m)^\\$ bin/headwater local up (.*)$").replace("'", "").split(" ", -1));
+        3, 1, findGroup("(?m)^\\$ bin/headwater local up (.*)$").replace("'", "").split(" ", -1));
     SiteClient source = deployment.getClient(SOURCE);
     for (String player : PLAYERS) {
       source.sendCommand("SET", "{" + player + "}:gold", "" + INITIAL_GOLD).join().getText();
@@ -90,7 +88,8 @@ class RecipeConservationTest {
     assertConservation(deployment.getClient("site-b"));
     assertThat(replies.values())
         .contains("paid", "too little gold", "sent", "not owned", "received");
-    assertThat(trades).anyMatch(trade -> trade.size() == 2 && trade.stream().allMatch(this::isSent));
+    assertThat(trades)
+        .anyMatch(trade -> trade.size() == 2 && trade.stream().allMatch(this::isSent));
     assertThat(trades)
         .anyMatch(trade -> trade.size() == 2 && isSent(trade.get(0)) != isSent(trade.get(1)));
   }

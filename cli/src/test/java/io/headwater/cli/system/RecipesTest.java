@@ -17,8 +17,7 @@ class RecipesTest {
   static final Path PAGE = Path.of("../docs/using/recipes.md");
   private static final int PAGE_BASE_PORT = 7000;
   private static final Pattern PORT = Pattern.compile("\\b70\\d\\d\\b");
-  static final Pattern SCRIPT =
-      Pattern.compile("```lua\\n((?:#!.*\\n)?-- (\\w+\\.lua)[^`]*)```");
+  static final Pattern SCRIPT = Pattern.compile("```lua\\n((?:#!.*\\n)?-- (\\w+\\.lua)[^`]*)```");
 
   /** A command after the prompt, and the lines up to the next prompt or the end of its block. */
   private static final Pattern STEP = Pattern.compile("(?m)^\\$ (.*)\\n((?:[^$`].*\\n)*)");

@@ -3,9 +3,12 @@ package io.headwater.cluster.operations;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.rpc.CallClient;
+import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.command.PartitionScan;
+import io.headwater.command.PartitionScan.UnconfirmedKeyException;
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import java.time.Duration;
@@ -35,7 +38,13 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
     server.registerProcedure(
         SCAN_PARTITION,
         (partition, scan) ->
-            scan.runOnLeader(service, partition, _ -> new NotLeaderException(partition)));
+            scan.runOnLeader(
+                service,
+                partition,
+                failure ->
+                    failure == Failure.UNCONFIRMED_READ
+                        ? new UnconfirmedKeyException()
+                        : new NotLeaderException(partition)));
     server.registerLeasedProcedure(
         DELETE_PAGE,
         (partition, scan, isLeaseValid) ->
@@ -56,6 +65,14 @@ public final class ForwardedScans implements PartitionScan.Forwarder {
                     // Every node probes every partition of a new site, and would repeat each
                     // refused request 20 times a second.
                     directory::hasServingLeader))
-        .thenApply(results -> results.requireAll().getFirst());
+        .thenApply(ForwardedScans::requirePage);
+  }
+
+  private static PartitionScan.Page requirePage(CallResults<PartitionScan.Page> results) {
+    if (results.errors().values().stream()
+        .anyMatch(error -> error.endsWith(UnconfirmedKeyException.MESSAGE))) {
+      throw new UnconfirmedKeyException();
+    }
+    return results.requireAll().getFirst();
   }
 }

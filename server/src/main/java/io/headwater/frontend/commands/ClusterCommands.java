@@ -12,7 +12,6 @@ import io.headwater.record.Slots;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -31,33 +30,36 @@ public final class ClusterCommands {
   public void addCommands(ServerCommands table) {
     table.addQuery("cluster|slots", 2, (session, _, reply) -> writeSlots(session, reply));
     table.addQuery("cluster|shards", 2, (session, _, reply) -> writeShards(session, reply));
-    addView(table, "nodes", ClusterCommands::writeNodes);
+    table.addQuery(
+        "cluster|nodes", 2, (session, _, reply) -> writeNodes(createKnownLayout(session), reply));
     table.addQuery(
         "cluster|info",
         2,
         (_, _, reply) ->
             writeInfo(
                 new ClusterLayout(services.getTopology()), services.service().isLoading(), reply));
-    addView(
-        table,
-        "myid",
-        (layout, reply) -> reply.writeBulk(layout.formatNodeId(layout.getTopology().localNode())));
+    table.addQuery(
+        "cluster|myid",
+        2,
+        (_, _, reply) -> {
+          var layout = new ClusterLayout(services.getTopology());
+          reply.writeBulk(layout.formatNodeId(layout.getTopology().localNode()));
+        });
     table.addQuery(
         "cluster|keyslot",
         3,
         (_, arguments, reply) -> reply.writeInteger(Slots.computeSlot(arguments.getBytes(2))));
   }
 
-  private void addView(
-      ServerCommands table, String name, BiConsumer<ClusterLayout, ReplyWriter> writer) {
-    table.addQuery(
-        "cluster|" + name,
-        2,
-        (_, _, reply) -> writer.accept(new ClusterLayout(services.getTopology()), reply));
+  /** Returns the current layout, and records that the client of {@code session} is sent it. */
+  private ClusterLayout createKnownLayout(Session session) {
+    var layout = new ClusterLayout(services.getTopology());
+    session.getSettings().setKnownTopology(layout.getTopology());
+    return layout;
   }
 
   private void writeSlots(Session session, ReplyWriter reply) {
-    ClusterLayout layout = new ClusterLayout(services.getTopology());
+    ClusterLayout layout = createKnownLayout(session);
     reply.writeArrayHeader(layout.getRanges().size());
     for (SlotRange range : layout.getRanges()) {
       List<Node> nodes =
@@ -77,7 +79,7 @@ public final class ClusterCommands {
 
   /** Writes one shard for each combination of owner and replicas. */
   private void writeShards(Session session, ReplyWriter reply) {
-    ClusterLayout layout = new ClusterLayout(services.getTopology());
+    ClusterLayout layout = createKnownLayout(session);
     Map<List<Node>, List<SlotRange>> shards =
         layout.getRanges().stream()
             .collect(

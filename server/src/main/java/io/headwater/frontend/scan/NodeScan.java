@@ -19,6 +19,7 @@ import io.headwater.frontend.session.Session;
 import io.headwater.frontend.topology.ClusterLayout;
 import io.headwater.frontend.topology.ClusterLayout.SlotRange;
 import io.headwater.frontend.topology.Routing;
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.keyspace.Topology;
@@ -159,7 +160,7 @@ public final class NodeScan {
   }
 
   private void startInScope(Consumer<BitSet> firstStep) {
-    BitSet partitions = scope.getPartitions(topology);
+    BitSet partitions = scope.getPartitions(topology, session.getSettings().getKnownTopology());
     if (partitions.isEmpty() && node.service().isLoading()) {
       failRequest(0);
     } else {
@@ -338,6 +339,8 @@ public final class NodeScan {
                 (page, failure) -> {
                   if (failure == null) {
                     continuation.accept(page);
+                  } else if (failure.getCause() instanceof PartitionScan.UnconfirmedKeyException) {
+                    finishWithError(node.formatFailure(Failure.UNCONFIRMED_READ, 0));
                   } else {
                     failRequest(partition);
                   }
@@ -393,6 +396,8 @@ public final class NodeScan {
               && (partitionRequest.getReply().hasErrorCode("MOVED")
                   || partitionRequest.getReply().hasErrorCode("ASK"))) {
             redirectHandler.run();
+          } else if (partitionRequest.getReply().hasErrorCode("NOREPLICAS")) {
+            finishWithError(node.formatFailure(Failure.UNCONFIRMED_READ, 0));
           } else if (partitionRequest.getReply().isError()) {
             failRequest(partition);
           } else {

@@ -10,14 +10,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The partitions that this node's {@code SCAN} covers. A client scans the nodes that owned slots
  * when it started, one after another, so a node keeps covering a partition after it has stopped
- * leading it. A new process does not know what its predecessor led, and starts with all of them.
- * Thread-safe.
+ * leading it. A new process does not know what its predecessor led, and starts with all of them. An
+ * idle client's topology can have any age, so its connection keeps a partition for as long as the
+ * client may not know the leader. Thread-safe.
  */
 public final class ScanScope {
   public static final int POLL_INTERVAL_MILLIS = 50;
@@ -53,16 +56,38 @@ public final class ScanScope {
     this.nanoClock = nanoClock;
   }
 
-  /** Includes each partition without a leader, because no other node may answer for it. */
-  synchronized BitSet getPartitions(Topology topology) {
+  /**
+   * Returns the partitions for a client that may still use {@code knownTopology}. Includes each one
+   * without a leader, because no other node may answer for it.
+   */
+  synchronized BitSet getPartitions(Topology topology, Topology knownTopology) {
+    Set<Integer> knownOwnerIds =
+        knownTopology.partitions().stream()
+            .map(Partition::leader)
+            .filter(leader -> leader != null && leader.reachable())
+            .map(Node::nodeId)
+            .collect(Collectors.toSet());
     BitSet partitions = new BitSet();
     for (int index = 0; index < topology.partitions().size(); index++) {
       Partition partition = topology.partitions().get(index);
       EndedTerm ended = endedTerms.get(index);
       boolean released = ended != null && ended.released && ended.term == partition.lastLocalTerm();
-      partitions.set(index, !released || !hasRemoteLeader(topology, partition));
+      partitions.set(
+          index,
+          !released
+              || !hasRemoteLeader(topology, partition)
+              || (!knownOwnerIds.contains(Objects.requireNonNull(partition.leader()).nodeId())
+                  && mayHaveOwnedSince(knownTopology, index, partition)));
     }
     return partitions;
+  }
+
+  /** Returns whether a client with {@code known} or a later topology may expect it at this node. */
+  private static boolean mayHaveOwnedSince(Topology known, int index, Partition current) {
+    Partition earlier = index < known.partitions().size() ? known.partitions().get(index) : null;
+    return earlier == null
+        || !hasRemoteLeader(known, earlier)
+        || earlier.lastLocalTerm() != current.lastLocalTerm();
   }
 
   /** Returns whether a client that connected at {@code connectNanos} may not know every leader. */

@@ -1,6 +1,7 @@
 package io.headwater.frontend.session;
 
 import io.headwater.frontend.topology.ClientProfile;
+import io.headwater.keyspace.Topology;
 import io.headwater.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 
@@ -18,8 +19,10 @@ public final class ClientSettings {
   private volatile String libraryName = "";
   private volatile String libraryVersion = "";
   private volatile ClientProfile profile = ClientProfile.DEFAULT;
+  private volatile Topology knownTopology;
 
-  public ClientSettings(long id, Clock clock) {
+  public ClientSettings(long id, Clock clock, Topology topology) {
+    knownTopology = topology;
     this.id = id;
     this.clock = clock;
     startNanos = clock.getNanoTime();
@@ -31,6 +34,15 @@ public final class ClientSettings {
 
   public long getStartNanos() {
     return startNanos;
+  }
+
+  /** Returns the topology that the connection was last sent, or else that at its start. */
+  public Topology getKnownTopology() {
+    return knownTopology;
+  }
+
+  public void setKnownTopology(Topology topology) {
+    knownTopology = topology;
   }
 
   public long getAgeSeconds() {
