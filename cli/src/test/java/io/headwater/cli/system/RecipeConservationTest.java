@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -42,6 +41,8 @@ class RecipeConservationTest {
     /** Returns the commands that lack a reply and may be sent now; none once it has finished. */
     List<List<String>> listNextCommands();
   }
+
+  private record Request(List<String> command, CompletableFuture<Reply> reply) {}
 
   private record Purchase(List<String> command, String player, String item, int price) {}
 
@@ -140,39 +141,41 @@ class RecipeConservationTest {
     checkReplies(requests);
   }
 
-  private Map<CompletableFuture<Reply>, List<String>> startRound() throws IOException {
+  private List<Request> startRound() throws IOException {
     for (int index = 0; index < OPERATIONS_PER_ROUND; index++) {
       addOperation();
     }
     var requests = sendNextCommands();
     for (int index = 0; index < REPEATS_PER_ROUND; index++) {
       List<String> command = chooseElement(sentCommands);
-      requests.put(sendToRandomSite(command), command);
+      requests.add(sendToRandomSite(command));
     }
     return requests;
   }
 
-  private Map<CompletableFuture<Reply>, List<String>> sendNextCommands() throws IOException {
-    Map<CompletableFuture<Reply>, List<String>> requests = new LinkedHashMap<>();
+  private List<Request> sendNextCommands() throws IOException {
+    List<Request> requests = new ArrayList<>();
     for (Operation operation : operations) {
       for (List<String> command : operation.listNextCommands()) {
         sentCommands.add(command);
-        requests.put(sendToRandomSite(command), command);
+        requests.add(sendToRandomSite(command));
       }
     }
     return requests;
   }
 
-  private CompletableFuture<Reply> sendToRandomSite(List<String> command) throws IOException {
+  private Request sendToRandomSite(List<String> command) throws IOException {
     SiteClient site = deployment.getClient(chooseElement(SITES));
-    return site.sendToNode(site.getNodes().getFirst(), command.toArray(String[]::new));
+    return new Request(
+        command, site.sendToNode(site.getNodes().getFirst(), command.toArray(String[]::new)));
   }
 
   /** Requires equal replies to each script's repetitions. Returns whether there was a request. */
-  private boolean checkReplies(Map<CompletableFuture<Reply>, List<String>> requests) {
+  private boolean checkReplies(List<Request> requests) {
     requests.forEach(
-        (request, command) -> {
-          Reply reply = request.join();
+        request -> {
+          List<String> command = request.command;
+          Reply reply = request.reply.join();
           if (reply.isSuccess()) {
             String text = command.getFirst().equals("HDEL") ? "cleared" : reply.getText();
             assertThat(text)
