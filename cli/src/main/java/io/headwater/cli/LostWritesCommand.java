@@ -156,7 +156,7 @@ final class LostWritesCommand {
       name = "apply",
       description = {
         "Repeats each group of lost writes at the current source, whole or not at all.",
-        "Without --epoch it selects only the last incident, and those with quarantined keys."
+        "Without --epoch it selects only the last incident of this site."
       })
   static final class ApplyWrites extends SelectingCommand {
     @Option(names = "--yes", description = "Confirm the writes to the current source.")

@@ -161,6 +161,16 @@ final class LostWriteRequests {
     result.complete(true);
   }
 
+  /** See {@link ReplicationControl#findLastIncidentEpoch}. */
+  void findLastIncidentEpoch(CompletableFuture<Long> result) {
+    submitRequest(
+        result,
+        () -> {
+          requireCompleteList(WriteSelection.DEFAULT);
+          result.complete(incidents.findLastEpoch());
+        });
+  }
+
   void applyWrites(
       long commandId,
       WriteSelection selection,
@@ -197,7 +207,7 @@ final class LostWriteRequests {
 
   private boolean isApplicable(Incident incident, WriteSelection selection) {
     return selection.epoch() == WriteSelection.NO_EPOCH
-        ? incidents.isSelectedByDefault(incident)
+        ? incidents.isInLastIncident(incident, selection.lastIncidentEpoch())
         : incident.kind == UnresolvedWrite.Kind.LOST;
   }
 

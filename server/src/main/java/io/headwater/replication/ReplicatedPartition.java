@@ -198,6 +198,12 @@ public final class ReplicatedPartition implements ReplicationControl {
   }
 
   @Override
+  public CompletableFuture<Long> findLastIncidentEpoch() {
+    return submitRequest(
+        (leading, result) -> leading.getLostWrites().findLastIncidentEpoch(result));
+  }
+
+  @Override
   public CompletableFuture<DiscardResult> discardUnresolvedWrites(
       long commandId, WriteSelection selection) {
     return submitRequest(

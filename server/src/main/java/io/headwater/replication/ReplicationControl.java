@@ -94,6 +94,9 @@ public interface ReplicationControl {
    */
   CompletableFuture<Boolean> checkLostWriteChange(WriteSelection selection);
 
+  /** Returns {@code Incidents#findLastEpoch}, once the partition has listed all lost writes. */
+  CompletableFuture<Long> findLastIncidentEpoch();
+
   /** Forgets the selected lost writes and conflicts, and releases their keys from quarantine. */
   CompletableFuture<DiscardResult> discardUnresolvedWrites(
       long commandId, WriteSelection selection);

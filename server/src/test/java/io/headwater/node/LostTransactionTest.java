@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.KeyValueService;
+import io.headwater.record.SlotGroups;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
@@ -42,6 +43,40 @@ class LostTransactionTest {
         .containsExactly("{t}1 {t}2 {t}3 {t}4 {t}5", "{t}single");
     assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(1, 5, 0, 0));
     assertThat(readAccounts()).containsExactly("new", "0", ABSENT, ABSENT, ABSENT);
+  }
+
+  /** Bug 606. The change of epoch rolls back the repair that has replaced the deleted key. */
+  @Test
+  void keepsATransactionInOneGroupAfterARollbackOfItsRepair() {
+    startAndCutSource("");
+    sites.writeKeys("a", "{t}1=0", "{t}2=100");
+    sites.writeKeys("a", "{t}4=4", "{t}5=5");
+    sites.writeKeys("a", "{t}1");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "{t}1=99");
+    sites.healLinksExcept("a");
+    sites.deployment.network.healAll();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("a").getAppliedState().getUnpublishedGroups() != SlotGroups.NONE,
+        CoreDeployment.TIMEOUT);
+    sites.cutSites("a");
+    sites.deployment.awaitResult(sites.deployment.getOperations("c-1").promoteSite(false, 0));
+    sites.healLinks("c");
+
+    assertThat(sites.listGroups("a", LOST)).containsExactly("{t}1 {t}2", "{t}4 {t}5");
+  }
+
+  /** Bug 608. */
+  @Test
+  void reportsAConflictWhenBothEpochsAddedTheSameAmount() {
+    startAndCutSource("");
+    sites.runTransaction("a", "INCRBY {t}1 100");
+    sites.promoteIsolatedSite("b");
+    sites.runTransaction("b", "INCRBY {t}1 100");
+    sites.healLinks("b");
+
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.listLostKeys("a")).containsExactly("{t}1");
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A lost write takes effect once, after the writes that preceded it and before no newer one. */
 class LostWriteOrderTest {
@@ -35,6 +37,23 @@ class LostWriteOrderTest {
     sites.discardWrites("c", DEFAULT);
     assertThat(sites.readKeys("c", "role")).containsExactly("player");
     assertThat(sites.readKeys("c", "{t}1", "{t}2")).containsExactly(ABSENT, ABSENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "30, false", "30, true"})
+  void repeatsAWriteThatTwoSitesListOnce(String laterValue, boolean overwrite) {
+    sites.cutSites("b");
+    sites.writeKeys("a", "coins=100");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    sites.runForSeconds(5);
+    sites.writeKeys("b", "coins=" + laterValue);
+
+    assertThat(
+            sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, overwrite)))
+        .isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(sites.readKeys("c", "coins")).containsExactly(laterValue);
   }
 
   @Test

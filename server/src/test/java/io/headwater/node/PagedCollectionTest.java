@@ -158,7 +158,7 @@ class PagedCollectionTest {
   }
 
   @Test
-  void countsALostCollectionAsAppliedIfTheSourceHasItsValue() {
+  void keepsAnEqualLostCollectionAsAConflictAndOverwritesItWithoutAWrite() {
     addMembers("a", "z");
     sites.waitUntilStreaming("a");
     sites.cutSites("a");
@@ -166,7 +166,11 @@ class PagedCollectionTest {
     sites.promoteIsolatedSite("b");
     sites.runTransaction("b", "ZADD z 1 repeated");
     sites.healLinks("b");
-    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    var position = sites.getReplica("b").getAppliedState().position();
+
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(sites.getReplica("b").getAppliedState().position()).isEqualTo(position);
   }
 
   @Test

@@ -207,7 +207,12 @@ class QuarantineTest {
     sites.discardWrites("c", new WriteSelection(writes.getLast().epoch(), List.of()));
 
     assertQuarantined("changed");
-    assertThat(applyAtSink(true).appliedCount()).isOne();
+    assertThat(applyAtSink(true)).isEqualTo(new ApplyResult(0, 0, 0, 1));
+    assertQuarantined("changed");
+    var firstIncident = new WriteSelection(writes.getFirst().epoch(), List.of());
+    assertThat(
+            sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(firstIncident, true)))
+        .isEqualTo(new ApplyResult(1, 0, 0, 0));
     assertThat(sites.readKeys("c", "changed")).containsExactly("8");
   }
 

@@ -15,6 +15,7 @@ import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,8 @@ public final class LostWriteOperations {
       new Procedure<>("list_unresolved_writes", ListRequest.class, WritePage.class);
   private static final Procedure<CheckRequest, Boolean> CHECK_CHANGE =
       new Procedure<>("check_lost_write_change", CheckRequest.class, Boolean.class);
+  private static final Procedure<Boolean, Long> FIND_LAST_INCIDENT =
+      new Procedure<>("find_last_incident", Boolean.class, Long.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
       new Procedure<>(
           "apply_lost_write_groups",
@@ -88,6 +91,8 @@ public final class LostWriteOperations {
             controls
                 .apply(partition)
                 .checkLostWriteChange(requireSameSource(scope, documents.get())));
+    server.registerProcedure(
+        FIND_LAST_INCIDENT, (partition, _) -> controls.apply(partition).findLastIncidentEpoch());
     server.registerProcedure(
         APPLY,
         (partition, request) ->
@@ -152,29 +157,51 @@ public final class LostWriteOperations {
     return sumOverPartitions(
         APPLY,
         selection,
-        (commandId, scope) -> new ApplyRequest(commandId, scope, overwrite),
+        (commandId, scope) ->
+            selectIncident(selection)
+                .thenApply(
+                    selected ->
+                        new ApplyRequest(
+                            commandId, new CheckRequest(scope.startEpoch, selected), overwrite)),
         ApplyResult::addResult);
+  }
+
+  /** A partition that has not diverged in the site's last incident knows only an earlier one. */
+  private CompletableFuture<WriteSelection> selectIncident(WriteSelection selection) {
+    if (selection.epoch() != WriteSelection.NO_EPOCH) {
+      return CompletableFuture.completedFuture(selection);
+    }
+    return calls
+        .awaitLeaders(FIND_LAST_INCIDENT, true, getPartitions())
+        .thenApply(
+            results -> selection.withLastIncidentEpoch(Collections.max(results.requireAll())));
   }
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */
   public CompletableFuture<DiscardResult> discardWrites(WriteSelection selection) {
-    return sumOverPartitions(DISCARD, selection, DiscardRequest::new, DiscardResult::addResult);
+    return sumOverPartitions(
+        DISCARD,
+        selection,
+        (commandId, scope) ->
+            CompletableFuture.completedFuture(new DiscardRequest(commandId, scope)),
+        DiscardResult::addResult);
   }
 
   /** Starts {@code procedure} only if no partition would refuse {@code selection} now. */
   private <A, R> CompletableFuture<R> sumOverPartitions(
       Procedure<A, R> procedure,
       WriteSelection selection,
-      BiFunction<Long, CheckRequest, A> requestFactory,
+      BiFunction<Long, CheckRequest, CompletableFuture<A>> requestFactory,
       BinaryOperator<R> adder) {
     return context.runOperation(
         () -> {
           var scope = new CheckRequest(metadata.getDocument().epoch(), selection);
-          A request = requestFactory.apply(context.random().nextLong(), scope);
+          long commandId = context.random().nextLong();
           return calls
               .awaitLeaders(CHECK_CHANGE, scope, getPartitions())
               .thenApply(CallResults::requireAll)
-              .thenCompose(_ -> calls.awaitLeaders(procedure, request, getPartitions()))
+              .thenCompose(_ -> requestFactory.apply(commandId, scope))
+              .thenCompose(request -> calls.awaitLeaders(procedure, request, getPartitions()))
               .thenApply(results -> sumResults(results, adder));
         });
   }

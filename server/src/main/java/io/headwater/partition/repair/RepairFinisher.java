@@ -4,7 +4,6 @@ import io.headwater.partition.leader.EntryBuilder;
 import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.partition.leader.PendingState;
-import io.headwater.partition.log.Change;
 import io.headwater.partition.log.DivergedKey;
 import io.headwater.partition.log.DivergenceHook;
 import io.headwater.partition.log.DivergenceHook.Verdict;
@@ -200,30 +199,12 @@ public final class RepairFinisher {
       if (table == UndoTable.STAGED_CHANGES) {
         listKey(key, current, restored, hook.classifyChange(key, current, restored));
       }
-      entry.changeKey(
-          key, boundLastTransaction(restored, replaced), row.delta() ? row.payload() : null);
+      entry.changeKey(key, restored, row.delta() ? row.payload() : null);
     } else if (current != null) {
       entry.changeKey(key, null, null);
     }
     PartitionState state = pending.getState();
     entry.setState(state.withUndo(state.undo().restoreKey(key, replaced, row.metadata())));
-  }
-
-  /** Returns {@code restored} with the lowest upper bound that a {@link Change} can express. */
-  private static KeyState boundLastTransaction(KeyState restored, @Nullable KeyMetadata replaced) {
-    KeyMetadata metadata = restored.metadata();
-    boolean transactional =
-        metadata
-            .lastTransaction()
-            .isAfter(KeyMetadata.computeLastTransaction(replaced, metadata.version(), false));
-    return new KeyState(
-        new KeyMetadata(
-            metadata.version(),
-            KeyMetadata.computeLastTransaction(replaced, metadata.version(), transactional),
-            metadata.hash(),
-            metadata.recordBytes(),
-            metadata.expiryMillis()),
-        restored.record());
   }
 
   private void listDivergedKey(Key key, byte[] value) {

@@ -81,7 +81,7 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
             version,
             replaced == null ? null : replaced.record(),
             marked,
-            lost != null && marked ? findTransactionGroup(lost) : version.sequence(),
+            lost != null && marked ? findTransactionGroup(incident, lost) : version.sequence(),
             /* superseded= */ current != null && current.metadata().version().isAfter(group.fork()),
             current == null || current.record() == null ? null : current.metadata().version(),
             /* quarantined= */ verdict == Verdict.QUARANTINE,
@@ -96,13 +96,18 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
         && !replacement.metadata().version().isAfter(group.fork());
   }
 
-  private long findTransactionGroup(KeyMetadata lost) {
+  /** A transaction that is not known may share keys with any other of its slot. */
+  private long findTransactionGroup(Incident incident, KeyMetadata lost) {
     ExportProgress progress = Objects.requireNonNull(context.state().incidents.export);
     if (progress.groupIds == null) {
       progress.groupIds = LostTransactions.loadGroups(context);
     }
-    return progress.groupIds.getOrDefault(
-        lost.lastTransaction().sequence(), lost.version().sequence());
+    long sequence = lost.lastTransaction().sequence();
+    if (progress.groupIds.containsKey(sequence)) {
+      return progress.groupIds.get(sequence);
+    }
+    incident.coarsenGrouping(Incident.Grouping.MARKED_KEYS);
+    return lost.version().sequence();
   }
 
   private @Nullable DivergedGroup findGroup(int slotGroup) {

@@ -141,11 +141,12 @@ public final class LostWriteReceiver {
     byte[] rowKey =
         keyWriter.writeBytes(Statements.getKey(writes.getLast()).getBytes()).toByteArray();
     if (context.getPendingState().findRow(Table.APPLIED_GROUPS, rowKey) != null
-        || context.getPendingState().findRow(Table.APPLIED_GROUPS, formerRowKey) != null) {
+        || context.getPendingState().findRow(Table.APPLIED_GROUPS, formerRowKey) != null
+        || writes.stream().allMatch(write -> RepeatedWrites.containsWrite(context, write))) {
       return true;
     }
-    // One equal key proves nothing: both epochs may have spent the same balance.
-    if (writes.stream().allMatch(this::hasEqualRecord)) {
+    if (writes.stream()
+        .allMatch(write -> hasEqualRecord(write) && (overwrite || isProvenByEquality(write)))) {
       // Another site may list an earlier lost write of these keys.
       writes.forEach(write -> MissedRemovals.recordRemoval(context, Statements.getKey(write)));
     } else {
@@ -169,7 +170,20 @@ public final class LostWriteReceiver {
       synchronousWrites.addInternalWrite(Statements.getKeys(writes), start);
     }
     context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
+    writes.forEach(write -> RepeatedWrites.addWrite(context, write));
     return true;
+  }
+
+  /**
+   * Returns whether an equal record shows that {@code lostWrite} has taken effect. In general it
+   * does not: both epochs may have added the same amount.
+   */
+  private boolean isProvenByEquality(Statement lostWrite) {
+    KeyMetadata current = context.getPendingState().getKeyMetadata(Statements.getKey(lostWrite));
+    return current == null
+        || current.isTombstone()
+        || current.version().equals(lostWrite.version())
+        || RepeatedWrites.containsWrite(context, lostWrite);
   }
 
   /** A source knows what it has applied since its fork, also in the epochs before a raise. */

@@ -38,10 +38,13 @@ public final class MissedRemovals {
     return context.getPendingState().findRow(Table.MISSED_REMOVALS, encodeKey(key)) != null;
   }
 
-  /** Deletes all rows, unless a lost write may have to be checked against them. */
+  /**
+   * Deletes all rows and {@link RepeatedWrites}, unless a lost write may be checked against them.
+   */
   public static void releaseRows(LeaderContext context) {
     if (!mayHaveLostWrites(context.state())) {
       ALL_ROWS.deleteRows(context.leader(), Table.MISSED_REMOVALS);
+      RepeatedWrites.deleteRows(context);
     }
   }
 

@@ -143,9 +143,25 @@ public final class Incidents {
     return !migrated || export != null;
   }
 
-  /** Returns whether an apply without an epoch repeats the writes of {@code incident}. */
-  public boolean isSelectedByDefault(Incident incident) {
-    return isCurrent(incident) || incident.hasQuarantinedKeys;
+  /**
+   * Returns the highest epoch of this partition's last divergence or of its quarantined keys, or
+   * {@link Epochs#NONE}. The site's <i>last incident</i> is in the partitions with the highest one.
+   */
+  public long findLastEpoch() {
+    return incidents.stream()
+        .filter(incident -> isCurrent(incident) || incident.hasQuarantinedKeys)
+        .mapToLong(incident -> incident.epoch)
+        .reduce(currentEpoch, Math::max);
+  }
+
+  /**
+   * Returns whether {@code incident} is part of the site's last incident.
+   *
+   * @param siteEpoch the highest {@link #findLastEpoch} of all partitions
+   */
+  public boolean isInLastIncident(Incident incident, long siteEpoch) {
+    return (isCurrent(incident) && findLastEpoch() >= siteEpoch)
+        || (incident.hasQuarantinedKeys && incident.epoch >= siteEpoch);
   }
 
   /** Call this when all keys leave the quarantine although their rows stay. */

@@ -1,5 +1,6 @@
 package io.headwater.replication.state;
 
+import io.headwater.record.Epochs;
 import java.util.List;
 
 /**
@@ -8,14 +9,25 @@ import java.util.List;
  * @param epoch an epoch number or {@link #NO_EPOCH}
  * @param keys unless empty, only the groups that contain one of them are selected
  * @param partial whether the list may lack the slot groups that no source has repaired yet
+ * @param lastIncidentEpoch for an apply with {@link #NO_EPOCH}; see {@link
+ *     Incidents#isInLastIncident}
  */
-public record WriteSelection(int epoch, List<byte[]> keys, boolean partial) {
-  /** Selects what {@link Incidents#isSelectedByDefault} for an apply, and otherwise all epochs. */
+public record WriteSelection(
+    int epoch, List<byte[]> keys, boolean partial, long lastIncidentEpoch) {
+  /** Selects the site's last incident for an apply, and otherwise all epochs. */
   public static final int NO_EPOCH = 0;
 
   public static final WriteSelection DEFAULT = new WriteSelection(NO_EPOCH, List.of());
 
   public WriteSelection(int epoch, List<byte[]> keys) {
     this(epoch, keys, /* partial= */ false);
+  }
+
+  public WriteSelection(int epoch, List<byte[]> keys, boolean partial) {
+    this(epoch, keys, partial, Epochs.NONE);
+  }
+
+  public WriteSelection withLastIncidentEpoch(long value) {
+    return new WriteSelection(epoch, keys, partial, value);
   }
 }
