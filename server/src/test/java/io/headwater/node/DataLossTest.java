@@ -222,6 +222,30 @@ class DataLossTest {
   }
 
   @Test
+  void groupFormedOnEmptyDirectoriesDoesNotMove() {
+    startWithReplicationFactor(6, 3);
+    String key = findKeyLedBy("a-5");
+    deployment.writeKey("a-1", key);
+    List<String> replicaNames = List.of("a-4", "a-5", "a-6");
+    var formerHosts = Map.copyOf(deployment.hosts);
+    wipeNodes(replicaNames.toArray(String[]::new));
+    var membership = deployment.getOperations("a-1").getMembership();
+    deployment.awaitResult(membership.removeNodes(List.of("a-4", "a-5"), false));
+    deployment.simulator.runFor(SETTLING_TIME);
+
+    for (String name : replicaNames) {
+      deployment.crashNode(name);
+      deployment.hosts.put(name, formerHosts.get(name));
+      deployment.startNode(name);
+    }
+
+    deployment.simulator.runFor(SETTLING_TIME);
+    assertThat(tryRead("a-1", key)).isNull();
+    assertThat(deployment.hasKey("a-1", key)).isTrue();
+    deployment.awaitResult(deployment.getCore("a-5").getRemoval());
+  }
+
+  @Test
   void overrideContinuesFromTheSurvivorUntilASinkProvesItStale() {
     writeWithoutThirdNode("a");
     deployment.cutSite("a");

@@ -68,6 +68,17 @@ class ZoneTest {
   }
 
   @Test
+  void metadataGroupOfFourNodesSurvivesTheLossOfTheLargestZone() {
+    startSite(4, 4);
+
+    List.of("a-1", "a-4").forEach(deployment::crashNode);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    deployment.addNode("a-2", "a-7", "a-1");
+    assertThat(deployment.getStatus("a-2").nodes()).hasSize(5);
+  }
+
+  @Test
   void stoppedPartitionHasNegativeTolerance() {
     startSite(3, 3);
 

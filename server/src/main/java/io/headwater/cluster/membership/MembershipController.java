@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -251,14 +252,24 @@ public final class MembershipController {
       chosen.add(candidate);
       candidates.remove(candidate);
     }
-    while (chosen.size() > Placement.MAX_METADATA_VOTERS) {
+    int minVoterCount = Math.min(layout.getReplicationFactor(), Placement.MAX_METADATA_VOTERS);
+    while (chosen.size() > Placement.MAX_METADATA_VOTERS
+        || (chosen.size() > minVoterCount && hasAvoidableZoneDependency(chosen))) {
       chosen.remove(
           Collections.max(
               chosen,
-              byZoneVoterCount.thenComparing(voter -> voter.nodeId() != context.getLocalNodeId())));
+              byZoneVoterCount
+                  .thenComparing(voter -> !voters.contains(voter.nodeId()))
+                  .thenComparing(voter -> voter.nodeId() != context.getLocalNodeId())));
     }
-    int minVoterCount = Math.min(layout.getReplicationFactor(), Placement.MAX_METADATA_VOTERS);
     return chosen.size() < minVoterCount ? voters : chosen.stream().map(Member::nodeId).toList();
+  }
+
+  /** Returns whether one of at least three zones holds half of {@code voters} or more. */
+  private static boolean hasAvoidableZoneDependency(List<Member> voters) {
+    Map<String, Long> counts =
+        voters.stream().collect(Collectors.groupingBy(Member::zone, Collectors.counting()));
+    return counts.size() >= 3 && 2 * Collections.max(counts.values()) >= voters.size();
   }
 
   private boolean isReachable(Member member) {

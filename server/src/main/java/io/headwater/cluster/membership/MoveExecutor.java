@@ -10,8 +10,11 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.partition.Replica;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
+import io.headwater.record.Epochs;
+import io.headwater.replication.migration.ReplicationStateReader;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -103,6 +106,9 @@ public final class MoveExecutor {
               if (move == null && target.equals(status.membership())) {
                 return;
               }
+              if (mayHideFormerGroup(replica.getReplica())) {
+                return;
+              }
               if (readTerms.getOrDefault(partition, 0L) != status.term()) {
                 unreadTerms.put(partition, status.term());
                 return;
@@ -140,6 +146,16 @@ public final class MoveExecutor {
       layout = layout.finishMove(completion.move(), completion.voters());
     }
     return document.withLayout(layout);
+  }
+
+  /**
+   * Replicas that start without their disks form a second, empty group. Moving that group would
+   * make their nodes delete the former replicas when the disks return.
+   */
+  private boolean mayHideFormerGroup(Replica replica) {
+    return metadata.getDocument().epoch() != Epochs.NONE
+        && replica.getAppliedState().position().epoch() == Epochs.NONE
+        && !ReplicationStateReader.decodeState(replica.getAppliedReplicationState()).hasData();
   }
 
   /** Repeats the report until the moves have ended, because the metadata leader may change. */
