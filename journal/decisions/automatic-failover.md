@@ -17,7 +17,7 @@ Safety then does not depend on the promotion at all, and `model/lease.pml` lets 
 | When the wait starts | At the promise. It would follow the timeout: 17.5 s. | After 0.3 leases of silence, the vote is suspended. The source's next request undoes that. |
 | A switchover | A release message from the source, which can be lost or overtake a renewal | The candidate's answers prove which sites are fenced, and its requests carry that. |
 | Many source nodes | Each asks every site: 80 reads of the metadata per second at 40 nodes | Each asks the coordinator, whose next round serves all of them. |
-| Learners | No vote. One cut would then stop writes during a refill. | A site without a stored vote waits 7.5 s, and then votes. |
+| Learners | No vote. One cut would then stop writes during a refill. | A site without a stored vote waits 7.5 s, and then votes. That let two sites write, and was [reversed](../bugs/610-learner-grants-lease.md). |
 | A source that sends but hears nothing | Its requests would keep the sinks from taking over, and it would have no lease. | A request says whether the recipient's last reply is recent. |
 | A source that streams without a lease | The voter's usual refusal, "it still receives the stream", would block the failover. | An automatic candidacy yields only to a vote that has not expired. |
 | The mode | Each node's configuration. Sinks with `automatic` beside a source with `manual` make two writers. | The source stores it with the members, and changes it in two steps. |

@@ -37,14 +37,14 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 |--:|---|---|---|
 | 1 | `NoRefusalWithoutForce` | Runs with either event | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
 | 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden`; a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
-| 2a | | An epoch without a majority, and its raises, at a removed site that has received no write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. A key's initial absence is no write; a key that has received one has another last write, so ignoring it hides none. |
+| 2a | | An epoch without a majority, and its raises, at a removed site that has neither stored its new membership nor received a write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. A key's initial absence is no write; a key that has received one has another last write, so ignoring it hides none. |
 | 3 | | After a restore, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
 | 6 | | All keys at the start of a `sink reset`, or at the first read after the admission that it approves | *Model.* Likewise. |
 | 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, and the run has `quorumOverridden`, or a restore beside another emptied site | *Model.* The site cannot know what it has shown, and the operator has chosen its data. With a majority of intact voters nothing is exempt. |
 | 7a | | What a site showed before it lost its disks, if the source of that write was rolled back after it, or the admitting source was rolled back | The source writes 8, and only this sink shows it. The source returns to 5, and the sink is emptied. All disks now equal those of a run without that write, in which the sink must be admitted with 5. |
-| 7b | | The writes of a removed source that a removed site has served, if it is then emptied and admitted | *Model* ("moved between separated deployments"). The members have had no contact with either site, and the site's own record is gone. |
+| 7b | | The writes of a removed source that a removed site has served, if it then loses its disks and its marker directories, and is admitted | *Model* ("moved between separated deployments"). The members have had no contact with either site, and no record of the site is left. With its markers, nothing is exempt ([bug 611](../bugs/611-admission-below-served-epoch.md)). |
 | 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. |
 | 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. It accepts an absence if the site has held, while it served nothing, a delete that follows its last answer. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
@@ -70,6 +70,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |
 | 28 | `MajoritySourceWins` | A rival that began after the promotion's first promise, although before a repeated `promote` | The repeated command only waits for the candidacy, so the rival is the later of two majorities. |
 | 29 | `ExclusiveWriters` | A successor whose site has lost all disks | It admits no write, and its voters have forgotten it. |
+| 29a | | A writer whose own mode is not automatic, once any source has returned to manual failover | It needs no lease. Until [bug 610](../bugs/610-learner-grants-lease.md), that return turned the checker off for all sites. |
 | 30 | `AvailableSource`, `SourceAvailability` | Writes of synchronous keys; in `check`, only while the source is cut off | These keys give up promise 5. |
 | 31 | `SynchronousWritesSurvive` | The fork of an epoch without a majority, for a write that a client first sees after that epoch's source has lost all disks | Of two sites, the sink is promoted in a cut and emptied, and then follows the former source again. It serves nothing of its own epoch. That epoch can return only by a restore or a rollback, which are overrides, or through a later fork, which is compared with all promised writes. `SynchronousKeysTest` has the case, and one before the loss that still fails. |
 | 32 | | A fork below the last one in a site's history when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. |

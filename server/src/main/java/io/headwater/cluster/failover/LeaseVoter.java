@@ -100,16 +100,18 @@ final class LeaseVoter {
     return context.metadata().updateDocument(document -> applyRequest(document, request));
   }
 
-  static boolean isGranted(SiteMetadata document, Request request) {
-    LeaseVote vote = document.voterState().leaseVote();
-    return vote != null
+  
+static boolean isGranted(SiteMetadata document, Request request) { LeaseVote vote = document.voterState().leaseVote(); return hasVote(document) && vote != null
         && vote.state() == LeaseVote.State.GRANTED
         && vote.holder().equals(request.site)
         && vote.epoch() >= request.epoch
         && vote.leaseMillis() >= request.leaseMillis;
   }
 
-  /** Returns {@code document} with the vote that the source's silence calls for. */
+  /** A learner may follow a removed site, whose former members it would complete to a majority. */
+static boolean hasVote(SiteMetadata document) { return document.voterState().voter(); }
+
+/** Returns {@code document} with the vote that the source's silence calls for. */
   SiteMetadata computeDocument(SiteMetadata document) {
     LeaseVote vote = document.voterState().leaseVote();
     if (vote == null) {

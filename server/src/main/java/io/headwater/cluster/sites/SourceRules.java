@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How the source's metadata changes with the recent {@code reports} of the other sites. */
-record SourceRules(ControlContext context, List<SiteReport> reports) {
+record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarrier catchUp) {
   /** Records what the sites have confirmed, and makes the joining ones members. */
   SiteMetadata updateMembership(SiteMetadata document) {
     SiteMembership membership =
@@ -156,7 +156,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
         .toList();
   }
 
-  private static SiteMetadata applyReport(SiteMetadata document, SiteReport report) {
+  private SiteMetadata applyReport(SiteMetadata document, SiteReport report) {
     String site = report.site();
     EpochOverride override = document.getSinkSettings(site).epochOverride();
     SiteMetadata result =
@@ -208,8 +208,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports) {
     boolean forced = document.getSinkSettings(site).isForcedAddition();
     SiteMember added = membership.findSite(site);
     // A report from before the addition may precede a promotion of that site in a drill.
-    if (exact
-        && added != null
+    if (exact && catchUp.hasCaughtUp(result, report) && added != null
         && added.state() == State.JOINING
         && !added.changeRevision().isAfter(report.membership().revision())
         && (forced || membership.isCommitted())) {

@@ -289,13 +289,18 @@ final class AutomaticFailoverTest {
   }
 
   @Test
-  void emptiedSinkGrantsTheLeaseWhileTheOtherIsCutOff() {
+  void emptiedSinkGrantsTheLeaseOnlyAfterItsAdmission() {
     startSites(1, 3);
     sites.wipeSite(sites.siteB);
-    sites.isolateSite(sites.siteC);
-    sites.runForSeconds(15);
+    sites.isolateSite(sites.siteC); sites.runForSeconds(15);
+assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
 
-    assertWritesSucceedFor(sites.siteA, 10);
+sites.deployment.network.healAll();
+sites.waitUntilStreaming();
+sites.runForSeconds(2);
+sites.isolateSite(sites.siteC);
+
+assertWritesSucceedFor(sites.siteA, 10);
   }
 
   @ParameterizedTest

@@ -1,5 +1,9 @@
 package io.headwater.simulation.sites;
 
+import io.headwater.cluster.model.FailoverState;
+import io.headwater.record.Version;
+import io.headwater.cluster.model.SiteMember;
+import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
@@ -100,8 +104,21 @@ final class CommitHistory {
     return keys.values().stream().anyMatch(key -> key.isQuarantined(site));
   }
 
-  /** All nodes of {@code site} have stopped, and will start with empty disks. */
+  /** A node of {@code site} has stored {@code document}. Its other nodes may be ahead. */
+void recordDocument(Site site, SiteMetadata document) {
+if (site.document == null || document.revision() > site.document.revision()) { site.document = document;
+site.automaticSinceNanos = document.membership().failover().mode() == FailoverState.Mode.AUTOMATIC ? Math.min(site.automaticSinceNanos, log.getNanoTime()) : Long.MAX_VALUE; }
+for (PartitionLog partitionLog : partitions.getFirst().logs) {
+SiteMember member = document.membership().findSite(partitionLog.site.name);
+if (member != null && member.state() == SiteMember.State.REMOVED) {
+partitionLog.site.removalRevision = Version.max(partitionLog.site.removalRevision, member.changeRevision());
+}}
+writers.recordDocument(document);
+}
+
+/** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
+site.document = null; site.automaticSinceNanos = Long.MAX_VALUE;
     site.dataLossNanos = log.getNanoTime();
     site.lostDataAfterReset = site.resetRequested;
     partitions.getFirst().logs.stream()
@@ -241,7 +258,7 @@ final class CommitHistory {
   /**
    * Returns whether the source of {@code state} cannot know what the emptied {@code site} has
    * served of {@code key}: because it or the source of that write is on older disks, or because the
-   * site has received the write from a removed site since its own removal.
+   * site has received the write from a removed site since its own removal, and has lost its markers.
    */
   private static boolean isAdmissionUninformed(
       PartitionHistory partition, Site site, ReplicaState state, KeyHistory key) {
@@ -250,7 +267,7 @@ final class CommitHistory {
     return shown.site != null
         && (shown.precedesRollback()
             || (admitting != null && admitting.source.site.rollbackNanos >= 0)
-            || (site.servedSeparateSource && shown.site.removalRequested));
+            || (site.servedSeparateSource && shown.site.removalRequested && site.markerLossNanos > shown.committedNanos));
   }
 
   private void recordKey(PartitionLog partitionLog, Observation observation) {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * Under automatic failover, no site acknowledges a write that was submitted after another site had
  * acknowledged one of a later epoch, in any partition, unless that site has lost its disks and so
  * no longer writes. That holds from when a source stores the automatic mode until one stores the
- * manual mode, and not after a forced command.
+ * manual mode, and for every site whose own mode is automatic, but not after a forced command.
  */
 final class ExclusiveWriters {
   private record FirstWrite(Site site, long completedNanos) {}
@@ -44,9 +44,9 @@ final class ExclusiveWriters {
   void checkAcknowledgedWrite(ClientOperation write) {
     Site site = write.partitionLog.site;
     firstWritesByEpoch.putIfAbsent(write.executedEpoch, new FirstWrite(site, write.completedNanos));
-    if (!isActive()
-        || history.quorumOverridden
-        || write.executedEpoch < automaticRevision.epoch()) {
+    boolean exclusive = (isActive() && write.executedEpoch >= automaticRevision.epoch())
+|| write.submittedNanos > site.automaticSinceNanos;
+if (!exclusive || history.quorumOverridden) {
       return;
     }
     history.log.countEvent("writes under a lease");

@@ -57,12 +57,12 @@ final class ObservedStores {
     EndedCommandNeverActs checker = deployment.operator.endedCommands;
     Interceptor commitObserver =
         (methodName, arguments, proceed) -> {
-          if (methodName.equals("commit") && checker.enabled) {
+          if (methodName.equals("commit")) {
             decodeDocument((byte[]) arguments[0])
                 .ifPresent(
                     document -> {
-                      checker.checkDocument(site, document);
-                      deployment.history.writers.recordDocument(document);
+                      if (checker.enabled) { checker.checkDocument(site, document); }
+                      deployment.history.recordDocument(site, document);
                     });
           }
           return proceed.get();

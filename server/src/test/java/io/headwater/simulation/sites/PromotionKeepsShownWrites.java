@@ -42,12 +42,12 @@ final class PromotionKeepsShownWrites {
 
   /**
    * A removed site is not told so. If it knows of two members, it is promoted alone. That ends once
-   * it has received a write that follows its {@code sink add}.
+   * it has stored its new membership, or has received a write that follows its {@code sink add}.
    */
   static boolean isSeparateSource(PartitionHistory partition, EpochHistory promoted) {
     Site site = promoted.source.site;
     return site.removalRequested
-        && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
+        && !site.hasStoredAddition() && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
         && partition.keys.stream()
             .map(promoted.findTakeover()::findInheritedWrite)
             .allMatch(write -> write.parent == null || precedesAddition(write, site));

@@ -63,7 +63,7 @@ final class SiteNode {
   long processStartNanos;
 
   private final Deployment deployment;
-  private final ServedIncarnations served = new ServedIncarnations(() -> {});
+  private final ServedIncarnations served;
   private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
   private HighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
@@ -74,6 +74,7 @@ final class SiteNode {
     this.deployment = deployment;
     this.site = site;
     this.nodeId = nodeId;
+this.served = site.markers.computeIfAbsent(nodeId, _ -> new ServedIncarnations(() -> {}));
     this.name = site.getHostName(nodeId);
     this.clockOffsetMillis = site.minClockOffsetMillis;
   }
