@@ -361,6 +361,11 @@ final class SinkTracker {
   boolean acceptHello(SinkMessage.Hello hello, Consumer<SourceMessage> sender) {
     lag.checkForLostData(hello.coverage().getCompletePosition(hello.position()));
     LossWindows.recordHello(context, name, hello);
+    OutboundSession session = findSession();
+    if (session != null && !hello.position().equals(Version.ZERO)) {
+      // The sink has begun any reset of this session before, so that reset does not end its lead.
+      record.resetId = Math.max(record.resetId, session.getResetId());
+    }
     boolean known = checkPosition(hello.runId(), hello.position());
     if (record.aheadOfSource) {
       refuseSession(

@@ -100,8 +100,10 @@ final class LeaseVoter {
     return context.metadata().updateDocument(document -> applyRequest(document, request));
   }
 
-  
-static boolean isGranted(SiteMetadata document, Request request) { LeaseVote vote = document.voterState().leaseVote(); return hasVote(document) && vote != null
+  static boolean isGranted(SiteMetadata document, Request request) {
+    LeaseVote vote = document.voterState().leaseVote();
+    return hasVote(document)
+        && vote != null
         && vote.state() == LeaseVote.State.GRANTED
         && vote.holder().equals(request.site)
         && vote.epoch() >= request.epoch
@@ -109,9 +111,11 @@ static boolean isGranted(SiteMetadata document, Request request) { LeaseVote vot
   }
 
   /** A learner may follow a removed site, whose former members it would complete to a majority. */
-static boolean hasVote(SiteMetadata document) { return document.voterState().voter(); }
+  static boolean hasVote(SiteMetadata document) {
+    return document.voterState().voter();
+  }
 
-/** Returns {@code document} with the vote that the source's silence calls for. */
+  /** Returns {@code document} with the vote that the source's silence calls for. */
   SiteMetadata computeDocument(SiteMetadata document) {
     LeaseVote vote = document.voterState().leaseVote();
     if (vote == null) {

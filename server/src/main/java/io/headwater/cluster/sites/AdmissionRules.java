@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the source with {@code document} admits {@code learner}, which is an exact copy.
  *
  * @param appliedResetId the reset that all partitions of the learner have begun, or 0
- * @param servedEpochs the highest epoch in which each node of the learner has served from lost disks
+ * @param servedEpochs the highest epoch in which each node of the learner has served from lost
+ *     disks
  * @param caughtUp whether the learner has passed the {@link CatchUpBarrier}
  * @param reports by site, what the other members have reported after the learner's request
  */
 record AdmissionRules(
     SiteMetadata document,
     SiteReport learner,
-    long appliedResetId, List<Long> servedEpochs, boolean caughtUp,
+    long appliedResetId,
+    List<Long> servedEpochs,
+    boolean caughtUp,
     Map<String, SiteReport> reports) {
 
   /** Returns the members whose reports the decision needs. */
@@ -92,24 +95,32 @@ record AdmissionRules(
       }
     }
     WaitCause resetRequest = hasLostDisks(learner) ? findResetRequest(member) : null;
-return resetRequest != null || caughtUp ? resetRequest : createWaitCause("serves no reads until it has caught up with the source", null);
-}
+    return resetRequest != null || caughtUp
+        ? resetRequest
+        : createWaitCause("serves no reads until it has caught up with the source", null);
+  }
 
-/** Returns why the emptied learner needs a {@code sink reset}, or null. */
-private @Nullable WaitCause findResetRequest(SiteMember member) {
+  /** Returns why the emptied learner needs a {@code sink reset}, or null. */
+  private @Nullable WaitCause findResetRequest(SiteMember member) {
 
     Approval approval = getSettings().approval();
     String forceCause = findForceCause(member);
     if (forceCause != null && approval != Approval.FORCED_RESET) {
       return createResetRequest(forceCause, WaitCause.Command.SINK_RESET_FORCE);
     }
-    if (approval != Approval.NONE || learner.voterState().resetAccepted()) { return null; }
-for (long epoch : servedEpochs) {
-  if (isUnknownEpoch(epoch)) {
-    return createResetRequest("its former disks have served epoch %s, which %s does not know. If another site is the source, connect the learner to that one instead".formatted(Epochs.formatEpoch(epoch), document.sourceSite()), WaitCause.Command.SINK_RESET);
-  }
-}
-return isReconciled(member) ? null
+    if (approval != Approval.NONE || learner.voterState().resetAccepted()) {
+      return null;
+    }
+    for (long epoch : servedEpochs) {
+      if (isUnknownEpoch(epoch)) {
+        return createResetRequest(
+            "its former disks have served epoch %s, which %s does not know. If another site is the source, connect the learner to that one instead"
+                .formatted(Epochs.formatEpoch(epoch), document.sourceSite()),
+            WaitCause.Command.SINK_RESET);
+      }
+    }
+    return isReconciled(member)
+        ? null
         : createResetRequest(
             "it has not been an exact copy since a forced promotion, a restore or a change of the members",
             WaitCause.Command.SINK_RESET);
@@ -146,11 +157,12 @@ return isReconciled(member) ? null
   }
 
   /** The metadata drops its oldest epochs. */
-private boolean isUnknownEpoch(long epoch) {
-return document.epochs().findRecord(epoch) == null && document.epochs().knownEpochs().stream().anyMatch(record -> record.epoch() < epoch);
-}
+  private boolean isUnknownEpoch(long epoch) {
+    return document.epochs().findRecord(epoch) == null
+        && document.epochs().knownEpochs().stream().anyMatch(record -> record.epoch() < epoch);
+  }
 
-private boolean hasNeverVoted(String site) {
+  private boolean hasNeverVoted(String site) {
     SiteMember member = document.membership().findSite(site);
     return member != null && member.incarnation() == SiteMember.NO_INCARNATION;
   }

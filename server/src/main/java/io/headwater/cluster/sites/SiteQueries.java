@@ -122,12 +122,16 @@ public final class SiteQueries {
    */
   public CompletableFuture<List<Boolean>> enforceLease(
       SiteMetadata document, List<Integer> partitions) {
-    return requireRevision(document, document.membership().failover().requiresLease() ? partitions : List.of());
-}
+    return requireRevision(
+        document, document.membership().failover().requiresLease() ? partitions : List.of());
+  }
 
-/** Makes every later leader of {@code partitions} refuse writes until it has {@code document}. */
-CompletableFuture<List<Boolean>> requireRevision(SiteMetadata document, List<Integer> partitions) {
-if (partitions.isEmpty()) { return CompletableFuture.completedFuture(List.of()); }
+  /** Makes every later leader of {@code partitions} refuse writes until it has {@code document}. */
+  CompletableFuture<List<Boolean>> requireRevision(
+      SiteMetadata document, List<Integer> partitions) {
+    if (partitions.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     return context
         .calls()
         .callLeaders(REQUIRE_REVISION, document.revision(), partitions, PARTITION_TIMEOUT)

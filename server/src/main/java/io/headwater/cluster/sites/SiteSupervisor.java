@@ -31,15 +31,15 @@ public final class SiteSupervisor {
   private static final Duration OBSERVATION_LIFETIME = Duration.ofSeconds(2);
 
   private static final Duration RESUMPTION_INTERVAL = Duration.ofSeconds(1);
-private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(500);
 
   private final SiteContext context;
   private final SiteQueries queries;
   private final SiteGossip gossip;
   private final CandidacyDriver driver;
   private final LearnerAdmission admission;
-private final CatchUpBarrier catchUp;
-private final BackgroundStep catchUpCheck;
+  private final CatchUpBarrier catchUp;
+  private final BackgroundStep catchUpCheck;
   private final BackgroundStep sampling;
   private final BackgroundStep resumption;
 
@@ -58,8 +58,8 @@ private final BackgroundStep catchUpCheck;
     reportDeadlineNanos = context.control().computeDeadline(REPORT_DELAY);
     driver = new CandidacyDriver(context, queries);
     catchUp = new CatchUpBarrier(context, queries);
-catchUpCheck = new BackgroundStep(context.control(), "the check of the joining sites");
-admission = new LearnerAdmission(context, queries, catchUp, node);
+    catchUpCheck = new BackgroundStep(context.control(), "the check of the joining sites");
+    admission = new LearnerAdmission(context, queries, catchUp, node);
     sampling = new BackgroundStep(context.control(), "the sample of the partitions");
     resumption = new BackgroundStep(context.control(), "the promotion of the previous source");
   }
@@ -120,7 +120,7 @@ admission = new LearnerAdmission(context, queries, catchUp, node);
       return;
     }
     sampling.startIfDue(getSampleInterval(), this::samplePartitions);
-checkJoiningSites();
+    checkJoiningSites();
     advanceSite();
     if (context.getDocument().epochs().shouldResumeSource(context.getSiteName())) {
       resumption.startIfDue(RESUMPTION_INTERVAL, resumeSource);
@@ -145,7 +145,8 @@ checkJoiningSites();
     if (summary == null || !result.epochs().isSource()) {
       return result;
     }
-    var rules = new SourceRules(context.control(), List.copyOf(gossip.getReports().values()), catchUp);
+    var rules =
+        new SourceRules(context.control(), List.copyOf(gossip.getReports().values()), catchUp);
     result = rules.updateMembership(result);
     // A source that lacks its data raises its epoch only for an operator's reset.
     return summary.hasLearner() && SourceRules.getOverriddenEpoch(result) < result.epoch()
@@ -180,18 +181,28 @@ checkJoiningSites();
   }
 
   /** A learner is checked when it requests its admission. */
-private void checkJoiningSites() {
-SiteMetadata document = context.getDocument();
-List<SiteReport> reports = getReports().stream()
-  .filter(report -> document.membership().hasState(report.site(), SiteMember.State.JOINING))
-  .filter(report -> !report.hasLearner() && report.partitions().exactEpoch() == document.epoch())
-  .toList();
-if (document.epochs().isSource() && !reports.isEmpty()) {
-  catchUpCheck.startIfDue(CATCH_UP_INTERVAL, () -> CompletableFuture.allOf(reports.stream().map(report -> catchUp.awaitCatchUp(document, report)).toArray(CompletableFuture<?>[]::new)));
-}
-}
+  private void checkJoiningSites() {
+    SiteMetadata document = context.getDocument();
+    List<SiteReport> reports =
+        getReports().stream()
+            .filter(
+                report -> document.membership().hasState(report.site(), SiteMember.State.JOINING))
+            .filter(
+                report ->
+                    !report.hasLearner() && report.partitions().exactEpoch() == document.epoch())
+            .toList();
+    if (document.epochs().isSource() && !reports.isEmpty()) {
+      catchUpCheck.startIfDue(
+          CATCH_UP_INTERVAL,
+          () ->
+              CompletableFuture.allOf(
+                  reports.stream()
+                      .map(report -> catchUp.awaitCatchUp(document, report))
+                      .toArray(CompletableFuture<?>[]::new)));
+    }
+  }
 
-private Duration getSampleInterval() {
+  private Duration getSampleInterval() {
     SiteMetadata document = context.getDocument();
     boolean settled =
         partitions != null

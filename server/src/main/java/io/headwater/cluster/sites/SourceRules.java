@@ -208,7 +208,9 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
     boolean forced = document.getSinkSettings(site).isForcedAddition();
     SiteMember added = membership.findSite(site);
     // A report from before the addition may precede a promotion of that site in a drill.
-    if (exact && catchUp.hasCaughtUp(result, report) && added != null
+    if (exact
+        && catchUp.hasCaughtUp(result, report)
+        && added != null
         && added.state() == State.JOINING
         && !added.changeRevision().isAfter(report.membership().revision())
         && (forced || membership.isCommitted())) {

@@ -1,11 +1,11 @@
 package io.headwater.replication.state;
 
-import java.util.Map;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -62,12 +62,15 @@ public final class ServedIncarnations {
   }
 
   /** Returns the highest epoch that the node has served from other than its current replicas. */
-public synchronized long getHighestLostEpoch(Map<Integer, Integer> currentIncarnations) {
-return incarnationsByPartition.entrySet().stream()
-.filter(entry -> !entry.getValue().getLast().equals(currentIncarnations.get(entry.getKey())))
-.mapToLong(entry -> getEpoch(entry.getKey())).reduce(Epochs.NONE, Math::max); }
+  public synchronized long getHighestLostEpoch(Map<Integer, Integer> currentIncarnations) {
+    return incarnationsByPartition.entrySet().stream()
+        .filter(
+            entry -> !entry.getValue().getLast().equals(currentIncarnations.get(entry.getKey())))
+        .mapToLong(entry -> getEpoch(entry.getKey()))
+        .reduce(Epochs.NONE, Math::max);
+  }
 
-/** Makes {@code incarnation}, which serves in {@code epoch}, the latest of {@code partition}. */
+  /** Makes {@code incarnation}, which serves in {@code epoch}, the latest of {@code partition}. */
   public synchronized void recordIncarnation(int partition, int incarnation, long epoch) {
     List<Integer> incarnations = new ArrayList<>(getIncarnations(partition));
     // The replay of the log after a restart passes through earlier epochs.

@@ -123,7 +123,12 @@ final class AdmissionRulesTest {
 
   private static AdmissionRules createRules(SiteMetadata source, Map<String, SiteReport> reports) {
     return new AdmissionRules(
-        source, createReport("c", NEW_INCARNATION, /* voter= */ false, source), 0, List.of(), /* caughtUp= */ true, reports);
+        source,
+        createReport("c", NEW_INCARNATION, /* voter= */ false, source),
+        0,
+        List.of(),
+        /* caughtUp= */ true,
+        reports);
   }
 
   private static SiteReport createVoter(SiteMetadata source) {

@@ -292,15 +292,16 @@ final class AutomaticFailoverTest {
   void emptiedSinkGrantsTheLeaseOnlyAfterItsAdmission() {
     startSites(1, 3);
     sites.wipeSite(sites.siteB);
-    sites.isolateSite(sites.siteC); sites.runForSeconds(15);
-assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
+    sites.isolateSite(sites.siteC);
+    sites.runForSeconds(15);
+    assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
 
-sites.deployment.network.healAll();
-sites.waitUntilStreaming();
-sites.runForSeconds(2);
-sites.isolateSite(sites.siteC);
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming();
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteC);
 
-assertWritesSucceedFor(sites.siteA, 10);
+    assertWritesSucceedFor(sites.siteA, 10);
   }
 
   @ParameterizedTest

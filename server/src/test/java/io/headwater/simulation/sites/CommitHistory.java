@@ -1,13 +1,13 @@
 package io.headwater.simulation.sites;
 
 import io.headwater.cluster.model.FailoverState;
-import io.headwater.record.Version;
 import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
+import io.headwater.record.Version;
 import io.headwater.simulation.sites.ExactGroups.Observation;
 import io.headwater.storage.PartitionStore;
 import java.util.ArrayList;
@@ -105,20 +105,28 @@ final class CommitHistory {
   }
 
   /** A node of {@code site} has stored {@code document}. Its other nodes may be ahead. */
-void recordDocument(Site site, SiteMetadata document) {
-if (site.document == null || document.revision() > site.document.revision()) { site.document = document;
-site.automaticSinceNanos = document.membership().failover().mode() == FailoverState.Mode.AUTOMATIC ? Math.min(site.automaticSinceNanos, log.getNanoTime()) : Long.MAX_VALUE; }
-for (PartitionLog partitionLog : partitions.getFirst().logs) {
-SiteMember member = document.membership().findSite(partitionLog.site.name);
-if (member != null && member.state() == SiteMember.State.REMOVED) {
-partitionLog.site.removalRevision = Version.max(partitionLog.site.removalRevision, member.changeRevision());
-}}
-writers.recordDocument(document);
-}
+  void recordDocument(Site site, SiteMetadata document) {
+    if (site.document == null || document.revision() > site.document.revision()) {
+      site.document = document;
+      site.automaticSinceNanos =
+          document.membership().failover().mode() == FailoverState.Mode.AUTOMATIC
+              ? Math.min(site.automaticSinceNanos, log.getNanoTime())
+              : Long.MAX_VALUE;
+    }
+    for (PartitionLog partitionLog : partitions.getFirst().logs) {
+      SiteMember member = document.membership().findSite(partitionLog.site.name);
+      if (member != null && member.state() == SiteMember.State.REMOVED) {
+        partitionLog.site.removalRevision =
+            Version.max(partitionLog.site.removalRevision, member.changeRevision());
+      }
+    }
+    writers.recordDocument(document);
+  }
 
-/** All nodes of {@code site} have stopped, and will start with empty disks. */
+  /** All nodes of {@code site} have stopped, and will start with empty disks. */
   void recordDataLoss(Site site) {
-site.document = null; site.automaticSinceNanos = Long.MAX_VALUE;
+    site.document = null;
+    site.automaticSinceNanos = Long.MAX_VALUE;
     site.dataLossNanos = log.getNanoTime();
     site.lostDataAfterReset = site.resetRequested;
     partitions.getFirst().logs.stream()
@@ -258,7 +266,8 @@ site.document = null; site.automaticSinceNanos = Long.MAX_VALUE;
   /**
    * Returns whether the source of {@code state} cannot know what the emptied {@code site} has
    * served of {@code key}: because it or the source of that write is on older disks, or because the
-   * site has received the write from a removed site since its own removal, and has lost its markers.
+   * site has received the write from a removed site since its own removal, and has lost its
+   * markers.
    */
   private static boolean isAdmissionUninformed(
       PartitionHistory partition, Site site, ReplicaState state, KeyHistory key) {
@@ -267,7 +276,9 @@ site.document = null; site.automaticSinceNanos = Long.MAX_VALUE;
     return shown.site != null
         && (shown.precedesRollback()
             || (admitting != null && admitting.source.site.rollbackNanos >= 0)
-            || (site.servedSeparateSource && shown.site.removalRequested && site.markerLossNanos > shown.committedNanos));
+            || (site.servedSeparateSource
+                && shown.site.removalRequested
+                && site.markerLossNanos > shown.committedNanos));
   }
 
   private void recordKey(PartitionLog partitionLog, Observation observation) {

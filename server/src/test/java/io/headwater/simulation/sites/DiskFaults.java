@@ -156,8 +156,10 @@ final class DiskFaults {
     site.nodes.forEach(pickStopMethod());
     List.copyOf(site.nodes).forEach(SiteNode::decommissionNode);
     // Nodes that were added have taken the partitions, and with them the current markers.
-if (deployment.simulator.getSeed() % 3 == 0 || site.nextNodeId > site.initialNodeCount) { site.discardMarkers(deployment.simulator.getNanoTime()); }
-deployment.history.recordDataLoss(site);
+    if (deployment.simulator.getSeed() % 3 == 0 || site.nextNodeId > site.initialNodeCount) {
+      site.discardMarkers(deployment.simulator.getNanoTime());
+    }
+    deployment.history.recordDataLoss(site);
     site.installNodes(deployment);
     List<SiteNode> nodes = List.copyOf(site.nodes);
     repairs.scheduleSiteRepair(site, () -> nodes.forEach(SiteNode::startProcess));

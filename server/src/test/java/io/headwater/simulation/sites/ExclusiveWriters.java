@@ -44,9 +44,10 @@ final class ExclusiveWriters {
   void checkAcknowledgedWrite(ClientOperation write) {
     Site site = write.partitionLog.site;
     firstWritesByEpoch.putIfAbsent(write.executedEpoch, new FirstWrite(site, write.completedNanos));
-    boolean exclusive = (isActive() && write.executedEpoch >= automaticRevision.epoch())
-|| write.submittedNanos > site.automaticSinceNanos;
-if (!exclusive || history.quorumOverridden) {
+    boolean exclusive =
+        (isActive() && write.executedEpoch >= automaticRevision.epoch())
+            || write.submittedNanos > site.automaticSinceNanos;
+    if (!exclusive || history.quorumOverridden) {
       return;
     }
     history.log.countEvent("writes under a lease");

@@ -45,7 +45,9 @@ final class MemberCatchUpTest {
     sites.waitUntil(() -> sites.getStatus(sites.siteC).failover() == Mode.AUTOMATIC);
     sites.siteA.nodes.forEach(SiteNode::losePower);
     sites.waitUntil(() -> sites.getStatus(sites.siteB).acceptingWrites());
-    sites.removeSink(sites.siteB, sites.siteA, /* force= */ false); sites.addSink(sites.siteB, siteD, /* force= */ false); sites.runForSeconds(15);
+    sites.removeSink(sites.siteB, sites.siteA, /* force= */ false);
+    sites.addSink(sites.siteB, siteD, /* force= */ false);
+    sites.runForSeconds(15);
     sites.writeKey(sites.siteB, sites.getKey(0));
 
     sites.splitSites(sites.siteA, sites.siteC);

@@ -61,7 +61,9 @@ final class ObservedStores {
             decodeDocument((byte[]) arguments[0])
                 .ifPresent(
                     document -> {
-                      if (checker.enabled) { checker.checkDocument(site, document); }
+                      if (checker.enabled) {
+                        checker.checkDocument(site, document);
+                      }
                       deployment.history.recordDocument(site, document);
                     });
           }

@@ -47,7 +47,8 @@ final class PromotionKeepsShownWrites {
   static boolean isSeparateSource(PartitionHistory partition, EpochHistory promoted) {
     Site site = promoted.source.site;
     return site.removalRequested
-        && !site.hasStoredAddition() && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
+        && !site.hasStoredAddition()
+        && !Epochs.hasMajorityLevel(promoted.findTakeover().epoch)
         && partition.keys.stream()
             .map(promoted.findTakeover()::findInheritedWrite)
             .allMatch(write -> write.parent == null || precedesAddition(write, site));

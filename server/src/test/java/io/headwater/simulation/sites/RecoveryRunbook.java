@@ -1,8 +1,8 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Epochs;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.model.WaitCause;
+import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +60,11 @@ final class RecoveryRunbook {
     Site source = findSource(statuses);
     if (source != null) {
       deployment.getOtherSites(source).forEach(sink -> recoverSink(source, sink, statuses));
-    } else { statuses.keySet().stream().filter(site -> lacksLease(statuses.get(site))).forEach(site -> resetLearners(site, statuses)); }
+    } else {
+      statuses.keySet().stream()
+          .filter(site -> lacksLease(statuses.get(site)))
+          .forEach(site -> resetLearners(site, statuses));
+    }
     for (Site site : statuses.keySet()) {
       // A site outside the deployment of a promoted, removed site can still lack a source.
       WaitCause waiting = findMissingSource(statuses.get(site));
@@ -84,16 +88,23 @@ final class RecoveryRunbook {
         .orElse(null);
   }
 
-  private static boolean lacksLease(SiteStatus status) { return status.waiting() != null && status.waiting().cause().contains("grants its lease"); }
+  private static boolean lacksLease(SiteStatus status) {
+    return status.waiting() != null && status.waiting().cause().contains("grants its lease");
+  }
 
-/** A learner grants no lease, so its admission may be what the source waits for. */
-private void resetLearners(Site source, Map<Site, SiteStatus> statuses) {
-for (Site sink : deployment.getOtherSites(source)) {
-SiteStatus.Sink report = findSink(statuses.get(source), sink);
-if (report != null && report.waiting() != null && report.waiting().cause().contains("is a learner")) { recoverSink(source, sink, statuses); }
-}}
+  /** A learner grants no lease, so its admission may be what the source waits for. */
+  private void resetLearners(Site source, Map<Site, SiteStatus> statuses) {
+    for (Site sink : deployment.getOtherSites(source)) {
+      SiteStatus.Sink report = findSink(statuses.get(source), sink);
+      if (report != null
+          && report.waiting() != null
+          && report.waiting().cause().contains("is a learner")) {
+        recoverSink(source, sink, statuses);
+      }
+    }
+  }
 
-static boolean isRevocable(SiteStatus status) {
+  static boolean isRevocable(SiteStatus status) {
     return status.promotion() != null && status.promotion().revocable();
   }
 
@@ -172,7 +183,10 @@ static boolean isRevocable(SiteStatus status) {
           // A takeover withdraws a reset. If the sink is emptied then, no site knows what it
           // served.
           requireCause(
-              sink.lostDataAfterReset || hasServedUnknownEpoch(source, sink) || mayLackVoters() || hasMembershipChange(),
+              sink.lostDataAfterReset
+                  || hasServedUnknownEpoch(source, sink)
+                  || mayLackVoters()
+                  || hasMembershipChange(),
               "sink reset",
               cause);
           var _ = operator.awaitResult(operator.resetSink(source, sink, /* force= */ false));
@@ -289,12 +303,18 @@ static boolean isRevocable(SiteStatus status) {
   }
 
   /** Returns whether {@code sink} has forked an epoch without a majority, and lost its disks. */
-private boolean hasServedUnknownEpoch(Site source, Site sink) {
-return history.partitions.stream().flatMap(partition -> partition.epochs.values().stream())
-.anyMatch(epoch -> epoch.source.site.equals(sink) && epoch.sourceDataLost && !Epochs.hasMajorityLevel(epoch.epoch) && source.document.epochs().findRecord(epoch.epoch) == null);
-}
+  private boolean hasServedUnknownEpoch(Site source, Site sink) {
+    return history.partitions.stream()
+        .flatMap(partition -> partition.epochs.values().stream())
+        .anyMatch(
+            epoch ->
+                epoch.source.site.equals(sink)
+                    && epoch.sourceDataLost
+                    && !Epochs.hasMajorityLevel(epoch.epoch)
+                    && source.document.epochs().findRecord(epoch.epoch) == null);
+  }
 
-private boolean hasMembershipChange() {
+  private boolean hasMembershipChange() {
     return deployment.sites.stream().anyMatch(site -> site.membershipChanged);
   }
 

@@ -240,25 +240,35 @@ final class RemovedRuleTest {
   }
 
   @Test
-void catchesAMemberThatHasNotCaughtUp() throws ReflectiveOperationException {
-new MethodReplacingLoader("cluster.sites.CatchUpBarrier", "hasCaughtUp", RemovedRuleTest::returnTrue)
-.assertCaught(SynchronousWritesSurvive.class, MemberCatchUpTest.class, "readdedSinkIsNoMemberBeforeItHasTheConfirmedWrites");
-}
+  void catchesAMemberThatHasNotCaughtUp() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "cluster.sites.CatchUpBarrier", "hasCaughtUp", RemovedRuleTest::returnTrue)
+        .assertCaught(
+            SynchronousWritesSurvive.class,
+            MemberCatchUpTest.class,
+            "readdedSinkIsNoMemberBeforeItHasTheConfirmedWrites");
+  }
 
-@Test
-void catchesALeaseFromALearner() throws ReflectiveOperationException {
-new MethodReplacingLoader("cluster.failover.LeaseVoter", "hasVote", RemovedRuleTest::returnTrue)
-.assertCaught(ExclusiveWriters.class, MemberCatchUpTest.class, "emptiedSinkGrantsNoLeaseToARemovedSource");
-}
+  @Test
+  void catchesALeaseFromALearner() throws ReflectiveOperationException {
+    new MethodReplacingLoader("cluster.failover.LeaseVoter", "hasVote", RemovedRuleTest::returnTrue)
+        .assertCaught(
+            ExclusiveWriters.class,
+            MemberCatchUpTest.class,
+            "emptiedSinkGrantsNoLeaseToARemovedSource");
+  }
 
-@Test
-void catchesAnAdmissionBelowTheServedEpoch() throws ReflectiveOperationException {
-new MethodReplacingLoader("cluster.sites.AdmissionRules", "isUnknownEpoch", RemovedRuleTest::returnFalse)
-.assertCaught(MonotonicSinkReads.class, MemberCatchUpTest.class, "removedSourceDoesNotAdmitAnEmptiedSinkThatHasServedALaterEpoch");
-}
+  @Test
+  void catchesAnAdmissionBelowTheServedEpoch() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "cluster.sites.AdmissionRules", "isUnknownEpoch", RemovedRuleTest::returnFalse)
+        .assertCaught(
+            MonotonicSinkReads.class,
+            MemberCatchUpTest.class,
+            "removedSourceDoesNotAdmitAnEmptiedSinkThatHasServedALaterEpoch");
+  }
 
-
-private static void returnFalse(CodeBuilder code) {
+  private static void returnFalse(CodeBuilder code) {
     code.iconst_0().ireturn();
   }
 

@@ -380,10 +380,13 @@ final class ScriptedSites {
   }
 
   /** Restarts all nodes of {@code site} with empty disks, and without their marker directories. */
-void wipeSite(Site site) { site.discardMarkers(deployment.simulator.getNanoTime()); wipeDataDirectories(site); }
+  void wipeSite(Site site) {
+    site.discardMarkers(deployment.simulator.getNanoTime());
+    wipeDataDirectories(site);
+  }
 
-/** Like {@link #wipeSite}, but the marker directories survive. */
-void wipeDataDirectories(Site site) {
+  /** Like {@link #wipeSite}, but the marker directories survive. */
+  void wipeDataDirectories(Site site) {
     site.nodes.forEach(SiteNode::losePower);
     List.copyOf(site.nodes).forEach(SiteNode::decommissionNode);
     deployment.history.recordDataLoss(site);

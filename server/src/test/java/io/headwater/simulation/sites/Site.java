@@ -1,17 +1,17 @@
 package io.headwater.simulation.sites;
 
-import io.headwater.record.Version;
 import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
-import io.headwater.replication.state.ServedIncarnations;
-import java.util.HashMap;
-import java.util.Map;
 import io.headwater.config.FailoverConfig;
 import io.headwater.keyspace.Topology;
+import io.headwater.record.Version;
 import io.headwater.replication.state.ClockOffset;
+import io.headwater.replication.state.ServedIncarnations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -30,12 +30,12 @@ final class Site {
   final List<SiteNode> nodes = new ArrayList<>();
 
   /** By node identifier, the marker directories, which outlast the data directories. */
-final Map<Integer, ServedIncarnations> markers = new HashMap<>();
+  final Map<Integer, ServedIncarnations> markers = new HashMap<>();
 
-/** When the site last lost them too, or -1. */
-long markerLossNanos = -1;
+  /** When the site last lost them too, or -1. */
+  long markerLossNanos = -1;
 
-/** The node whose {@code node add} has not succeeded yet, or null. */
+  /** The node whose {@code node add} has not succeeded yet, or null. */
   SiteNode joiningNode;
 
   int nextNodeId;
@@ -99,15 +99,15 @@ long markerLossNanos = -1;
   int endedRemovalCount;
 
   /** The newest metadata on its current disks, or null. */
-SiteMetadata document;
+  SiteMetadata document;
 
-/** Since when {@link #document} has had the automatic failover mode. */
-long automaticSinceNanos = Long.MAX_VALUE;
+  /** Since when {@link #document} has had the automatic failover mode. */
+  long automaticSinceNanos = Long.MAX_VALUE;
 
-/** The highest revision of the membership that has removed it at any site. */
-Version removalRevision = Version.ZERO;
+  /** The highest revision of the membership that has removed it at any site. */
+  Version removalRevision = Version.ZERO;
 
-/** Whether it has since served the data of a source that was removed too. */
+  /** Whether it has since served the data of a source that was removed too. */
   boolean servedSeparateSource;
 
   /** The faults inside the site that have not ended, and when the last one ended. */
@@ -146,9 +146,12 @@ Version removalRevision = Version.ZERO;
   }
 
   /** The next {@link #installNodes} uses new hosts. */
-void discardMarkers(long nowNanos) { markers.clear(); markerLossNanos = nowNanos; }
+  void discardMarkers(long nowNanos) {
+    markers.clear();
+    markerLossNanos = nowNanos;
+  }
 
-/** Includes the hosts of future nodes, so that link faults apply to them. */
+  /** Includes the hosts of future nodes, so that link faults apply to them. */
   List<String> getHostNames() {
     return IntStream.range(0, initialNodeCount + MAX_ADDED_NODE_COUNT)
         .mapToObj(this::getHostName)
@@ -160,12 +163,14 @@ void discardMarkers(long nowNanos) { markers.clear(); markerLossNanos = nowNanos
   }
 
   /** Returns whether the site has stored that it has become a member after its last removal. */
-boolean hasStoredAddition() {
-SiteMember member = document == null ? null : document.membership().findSite(name);
-return member != null && member.state() == SiteMember.State.MEMBER && member.changeRevision().isAfter(removalRevision);
-}
+  boolean hasStoredAddition() {
+    SiteMember member = document == null ? null : document.membership().findSite(name);
+    return member != null
+        && member.state() == SiteMember.State.MEMBER
+        && member.changeRevision().isAfter(removalRevision);
+  }
 
-boolean hadFaultSince(long timeNanos) {
+  boolean hadFaultSince(long timeNanos) {
     return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
   }
 

@@ -74,7 +74,7 @@ final class SiteNode {
     this.deployment = deployment;
     this.site = site;
     this.nodeId = nodeId;
-this.served = site.markers.computeIfAbsent(nodeId, _ -> new ServedIncarnations(() -> {}));
+    this.served = site.markers.computeIfAbsent(nodeId, _ -> new ServedIncarnations(() -> {}));
     this.name = site.getHostName(nodeId);
     this.clockOffsetMillis = site.minClockOffsetMillis;
   }
