@@ -73,7 +73,7 @@ public final class Invocation implements Task {
       ((DataHandler) command.handler())
           .runCommand(new Call(command.name(), arguments, keys, keyspace, reply));
     } catch (SizeLimitException error) {
-      throw new CommandException(error.getReply());
+      throw CommandException.createLimitError(error.getReply());
     }
   }
 }

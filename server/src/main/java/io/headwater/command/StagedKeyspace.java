@@ -82,7 +82,7 @@ public final class StagedKeyspace implements Keyspace {
   private void chargeWrite(long recordBytes) {
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + recordBytes);
     if (writes.exceedsKeyLimit(/* countingConfirmedKeys= */ false)) {
-      throw new CommandException(
+      throw CommandException.createLimitError(
           "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
     }
     if (writes.exceedsByteLimit()) {

@@ -75,6 +75,19 @@ public interface Task {
    * @return the uncommitted changes to {@code keyspace}; none after an error
    */
   default StagedKeyspace evaluateTask(Keyspace keyspace, ReplyWriter reply) {
+    try {
+      return evaluateStep(keyspace, reply);
+    } catch (CommandException limitError) {
+      reply.setError(limitError.getMessage());
+      return new StagedKeyspace(keyspace);
+    }
+  }
+
+  /**
+   * Like {@link #evaluateTask}, for a part of a transaction or script: it throws a {@linkplain
+   * CommandException#createLimitError limit error}.
+   */
+  default StagedKeyspace evaluateStep(Keyspace keyspace, ReplyWriter reply) {
     StagedKeyspace staged = new StagedKeyspace(keyspace);
     reply.clear();
     try {
@@ -82,7 +95,10 @@ public interface Task {
         keyspace.checkSlotAccess(getKeys().getFirst());
       }
       runTask(staged, reply);
-    } catch (CommandException | QuarantinedKeyException error) {
+    } catch (CommandException error) {
+      staged.discardChanges();
+      error.failStep(reply);
+    } catch (QuarantinedKeyException error) {
       staged.discardChanges();
       reply.setError(error.getMessage());
     } catch (RuntimeException abandonment) {

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * The commands between {@code MULTI} and {@code EXEC}. As in Valkey, a command that fails does not
- * stop the others. A transaction whose writes or reply exceed their limit fails as a whole.
+ * stop the others. A transaction fails as a whole if it, or one of its commands, exceeds a limit.
  */
 public final class Transaction implements Task {
   /** No script starts after its predecessors in the transaction have taken this long. */
@@ -120,7 +120,7 @@ public final class Transaction implements Task {
       if (step.containsScript()) {
         checkElapsedTime(keyspace, System.nanoTime() - startNanos);
       }
-      step.evaluateTask(keyspace, stepReply).commitChanges();
+      step.evaluateStep(keyspace, stepReply).commitChanges();
       reply.writeReply(stepReply);
     }
   }
@@ -135,7 +135,7 @@ public final class Transaction implements Task {
       throw new TimeSliceException();
     }
     if (elapsedNanos > MAX_SCRIPT_TIME.toNanos()) {
-      throw new CommandException(
+      throw CommandException.createLimitError(
           "ERR transaction with scripts exceeds the time limit of "
               + MAX_SCRIPT_TIME.toMillis()
               + " ms");

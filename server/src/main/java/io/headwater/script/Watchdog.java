@@ -53,7 +53,7 @@ final class Watchdog {
     } else if (cpuMillis - initialCpuMillis >= MAX_CPU_MILLIS
         || elapsedMillis >= MAX_ELAPSED_MILLIS) {
       interpreter.abortScript(
-          new CommandException(
+          CommandException.createLimitError(
               "ERR script exceeds the time limit of %d ms of CPU time or %d ms in total"
                   .formatted(MAX_CPU_MILLIS, MAX_ELAPSED_MILLIS)));
     }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,34 @@ class LimitsTest {
     }
     assertThat(client.callCommand("EXEC").text()).startsWith("ERR write of");
     assertThat(client.callCommands("DBSIZE")).containsExactly(":0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MGET {a}1 {a}1 {a}1 {a}1 {a}1",
+        "SETRANGE {a}1 17000000 x",
+        "EVAL string.rep(('a'):rep(1e5),1e6) 1 {a}1",
+        "EVAL repeat(tostring)(1)until(false) 1 {a}1"
+      })
+  void failsAWholeTransactionIfOneCommandExceedsALimit(String command) throws IOException {
+    startServer(ClientLimits.createDefault());
+    client.callCommand("SETRANGE {a}1 16000000 x");
+
+    List<String> replies = client.callCommands("MULTI", command, "DEL {a}1", "EXEC");
+
+    assertThat(replies.getLast()).startsWith("-ERR").contains("exceeds");
+    assertThat(client.callCommands("EXISTS {a}1")).containsExactly(":1");
+  }
+
+  @Test
+  void scriptCannotCatchTheLimitOfOneCommand() throws IOException {
+    startServer(ClientLimits.createDefault());
+    client.callCommand("SETRANGE a 16000000 x");
+    String script = "redis.pcall('MGET', 'a', 'a', 'a', 'a', 'a') return redis.call('DEL', 'a')";
+
+    assertThat(client.callWithArguments("EVAL", script, "1", "a")).startsWith("-ERR reply of");
+    assertThat(client.callCommands("EXISTS a")).containsExactly(":1");
   }
 
   @ParameterizedTest

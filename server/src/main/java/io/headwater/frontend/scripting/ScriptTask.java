@@ -154,7 +154,7 @@ public final class ScriptTask implements Task {
     try {
       changes = evaluateCommand(keyspace, arguments, carrier, reply);
     } catch (CommandException error) {
-      reply.setError(error.getMessage());
+      error.failStep(reply);
     }
     if (changes != null) {
       // This fails halfway at the limit on a script's writes, so the script must not catch it.
@@ -204,7 +204,7 @@ public final class ScriptTask implements Task {
         awaitedWrittenKeys.add(key);
       }
     }
-    return invocation.evaluateTask(keyspace, reply);
+    return invocation.evaluateStep(keyspace, reply);
   }
 
   private void runServerCommand(String name, Arguments arguments, ReplyWriter reply) {
