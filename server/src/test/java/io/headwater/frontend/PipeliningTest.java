@@ -7,6 +7,8 @@ import io.headwater.frontend.MemoryService.Submission;
 import io.headwater.frontend.connection.ClientErrors;
 import io.headwater.frontend.connection.ClientMetrics.Counter;
 import io.headwater.keyspace.Failure;
+import io.headwater.record.Key;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +147,35 @@ class PipeliningTest {
 
     assertThat(client.readReply().toString()).startsWith("-NOREPLICAS");
     assertThat(client.readReplies(1)).containsExactly(secondReply);
+  }
+
+  /** Every batch with a write of key 1 is refused, until that write has reached its timeout. */
+  @ParameterizedTest
+  @CsvSource({
+    "REPLICAS_CATCHING_UP, SET {a}2 x, +OK, -NOREPLICAS",
+    "REPLICAS_CATCHING_UP, GET {a}2, $-1, -NOREPLICAS",
+    "NO_LEASE, GET {a}2, $-1, -CLUSTERDOWN"
+  })
+  void repeatedRefusalFailsOnlyItsOwnCommand(
+      Failure failure, String command, String reply, String error) throws IOException {
+    var refusedKey = new Key("{a}1".getBytes(StandardCharsets.US_ASCII));
+    long answeredCount = server.metrics.getCount(Counter.COMMANDS) + 3;
+    client.sendCommands(command, "SET {a}1 x", command);
+
+    while (server.metrics.getCount(Counter.COMMANDS) < answeredCount) {
+      Submission submission = service.heldSubmissions.poll();
+      if (submission == null) {
+        Thread.yield();
+      } else if (submission.operation().getKeys().contains(refusedKey)) {
+        submission.operation().onFailure(failure);
+      } else {
+        service.completeSubmission(submission);
+      }
+    }
+
+    List<String> replies = client.readReplies(3);
+    assertThat(replies.get(1)).startsWith(error);
+    assertThat(List.of(replies.getFirst(), replies.getLast())).containsOnly(reply);
   }
 
   @Test

@@ -10,6 +10,10 @@ import java.util.List;
 public enum RetryPolicy {
   /** Repeats all tasks until {@code clients.hold_timeout}. */
   RETRY,
+  /** Like {@link #RETRY} for writes. The reads that merely shared their batch run alone. */
+  RETRY_WRITES,
+  /** Like {@link #RETRY}, one task at a time, for a failure that one key of any task can cause. */
+  ISOLATE_AND_RETRY,
   /** Like {@link #RETRY}, and never at a follower. */
   RETRY_AT_LEADER,
   /**
@@ -32,15 +36,9 @@ public enum RetryPolicy {
 
   static RetryPolicy selectPolicy(Failure failure, ClientLimits limits) {
     return switch (failure) {
-      case NOT_LEADER,
-          UNAVAILABLE,
-          NO_LEASE,
-          OVERLOADED,
-          SOURCE_UNAVAILABLE,
-          SINK_BEHIND,
-          SLOT_REPAIRING,
-          REPLICAS_CATCHING_UP ->
-          RETRY;
+      case NOT_LEADER, UNAVAILABLE, OVERLOADED -> RETRY;
+      case NO_LEASE, SOURCE_UNAVAILABLE, SINK_BEHIND, SLOT_REPAIRING -> RETRY_WRITES;
+      case REPLICAS_CATCHING_UP -> ISOLATE_AND_RETRY;
       case LOADING -> RETRY_AT_LEADER;
       case AWAITING_SINKS -> RETRY_LONGER;
       case READ_ONLY -> limits.forwardWrites() ? FORWARD : FAIL_WRITES;
@@ -67,10 +65,17 @@ public enum RetryPolicy {
 
   /** Returns whether each of {@code tasks} runs again in a batch of its own. */
   boolean isolatesTasks(List<RoutedTask> tasks) {
-    return (this == ISOLATE_TASKS || this == ISOLATE_AND_FAIL_TASKS)
+    return (this == ISOLATE_TASKS || this == ISOLATE_AND_FAIL_TASKS || this == ISOLATE_AND_RETRY)
         ? tasks.size() > 1
         : this == ISOLATE_WRITES
             && tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1;
+  }
+
+  /** Returns whether {@code task} runs again alone, because only a write of {@code tasks} failed. */
+  boolean isolatesRead(Task task, List<RoutedTask> tasks) {
+    return this == RETRY_WRITES
+        && !task.isWrite()
+        && tasks.stream().anyMatch(routed -> routed.task.isWrite());
   }
 
   /** Returns how long after its arrival a task is repeated. */
@@ -83,7 +88,7 @@ public enum RetryPolicy {
   /** Returns what a task reports that was repeated after {@code failure} until its timeout. */
   Failure getTimeoutFailure(Failure failure) {
     return switch (this) {
-      case RETRY, RETRY_AT_LEADER, RETRY_LONGER, ISOLATE_AND_FAIL_TASKS -> failure;
+      case RETRY, RETRY_WRITES, ISOLATE_AND_RETRY, RETRY_AT_LEADER, RETRY_LONGER, ISOLATE_AND_FAIL_TASKS -> failure;
       case FORWARD -> Failure.SOURCE_UNAVAILABLE;
       case FAIL_WRITES, ISOLATE_WRITES, ISOLATE_TASKS -> Failure.UNAVAILABLE;
     };

@@ -233,7 +233,11 @@ final class SlotQueue {
         return formatFailure(policy.getTimeoutFailure(routed.failure));
       }
     }
-    if (routed.isolationCause != null && routed.task.isWrite() && hasWaitedFor(routed, timeout)) {
+    // A task may have waited behind one that was held for a cause that does not apply to it.
+    if (routed.isolationCause != null
+        && routed.task.isWrite()
+        && RetryPolicy.selectPolicy(routed.isolationCause, node.limits()) != RetryPolicy.ISOLATE_AND_RETRY
+        && hasWaitedFor(routed, timeout)) {
       return formatFailure(routed.isolationCause);
     }
     if (routed.task.isWrite() && dispatcher.isStalled(partition)) {
@@ -349,6 +353,9 @@ final class SlotQueue {
         failTask(routed, formatFailure(failure));
       } else if (index < lastUnknownIndex) {
         failTask(routed, ClientErrors.ORDER_ERROR);
+      } else if (policy.isolatesRead(routed.task, tasks)) {
+        routed.isolationCause = failure;
+        scheduleRetry(routed, null);
       } else {
         routed.followerAllowed &= routed.retriedAtFollower && policy != RetryPolicy.RETRY_AT_LEADER;
         scheduleRetry(routed, failure);
