@@ -14,8 +14,8 @@ public final class CommandException extends RuntimeException {
   }
 
   /**
-   * Returns the error of a valid command that exceeds a limit. Its client cannot foresee that, so it
-   * fails the whole transaction or script.
+   * Returns the error of a valid command that exceeds a limit. Its client cannot foresee that, so
+   * it fails the whole transaction or script.
    */
   public static CommandException createLimitError(String message) {
     return new CommandException(message, true);

@@ -173,6 +173,12 @@ public final class Replica implements ReadPipeline.Host {
   }
 
   @Override
+  public boolean lacksWriteLease() {
+    Leadership current = leadership;
+    return current != null && current.leader.getWriteFailure() == Failure.NO_LEASE;
+  }
+
+  @Override
   public void submitReads(boolean followerAllowed, List<? extends Operation> operations) {
     Leadership current = leadership;
     if (current != null) {

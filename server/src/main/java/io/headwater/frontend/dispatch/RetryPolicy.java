@@ -71,7 +71,9 @@ public enum RetryPolicy {
             && tasks.stream().filter(routed -> routed.task.isWrite()).count() > 1;
   }
 
-  /** Returns whether {@code task} runs again alone, because only a write of {@code tasks} failed. */
+  /**
+   * Returns whether {@code task} runs again alone, because only a write of {@code tasks} failed.
+   */
   boolean isolatesRead(Task task, List<RoutedTask> tasks) {
     return this == RETRY_WRITES
         && !task.isWrite()
@@ -88,7 +90,13 @@ public enum RetryPolicy {
   /** Returns what a task reports that was repeated after {@code failure} until its timeout. */
   Failure getTimeoutFailure(Failure failure) {
     return switch (this) {
-      case RETRY, RETRY_WRITES, ISOLATE_AND_RETRY, RETRY_AT_LEADER, RETRY_LONGER, ISOLATE_AND_FAIL_TASKS -> failure;
+      case RETRY,
+          RETRY_WRITES,
+          ISOLATE_AND_RETRY,
+          RETRY_AT_LEADER,
+          RETRY_LONGER,
+          ISOLATE_AND_FAIL_TASKS ->
+          failure;
       case FORWARD -> Failure.SOURCE_UNAVAILABLE;
       case FAIL_WRITES, ISOLATE_WRITES, ISOLATE_TASKS -> Failure.UNAVAILABLE;
     };

@@ -236,7 +236,8 @@ final class SlotQueue {
     // A task may have waited behind one that was held for a cause that does not apply to it.
     if (routed.isolationCause != null
         && routed.task.isWrite()
-        && RetryPolicy.selectPolicy(routed.isolationCause, node.limits()) != RetryPolicy.ISOLATE_AND_RETRY
+        && RetryPolicy.selectPolicy(routed.isolationCause, node.limits())
+            != RetryPolicy.ISOLATE_AND_RETRY
         && hasWaitedFor(routed, timeout)) {
       return formatFailure(routed.isolationCause);
     }

@@ -48,6 +48,9 @@ public final class ReadPipeline {
 
     ReadBarrier getReadBarrier();
 
+    /** Returns whether the replica leads at a source without a lease. Call it on the scheduler. */
+    boolean lacksWriteLease();
+
     /** Gives up the replica's state. Call it on the partition's scheduler. */
     void handleDamage(DamagedDataException damage);
   }
@@ -410,10 +413,23 @@ public final class ReadPipeline {
                 () -> runOperation(operation, nextClass, overlay, initialAccessNumber, onExecuted));
       }
       case SUCCEEDED -> onExecuted.accept(operation);
-      case EXPIRED_KEY_READ -> replica.submitWrites(List.of(operation));
+      case EXPIRED_KEY_READ ->
+          replica.getScheduler().execute(() -> handleExpiredKey(operation, onExecuted));
       case KEY_QUARANTINED -> operation.onFailure(Failure.DIVERGED);
       case NOT_READABLE -> operation.onFailure(Failure.LOADING);
       case FAILED, SNAPSHOT_REQUIRED -> operation.onFailure(Failure.UNAVAILABLE);
+    }
+  }
+
+  /**
+   * Repeats {@code operation} as a write, which deletes the key. Without a lease, another source
+   * may have extended the key, so the result stands, as at a sink.
+   */
+  private void handleExpiredKey(Operation operation, Consumer<Operation> onExecuted) {
+    if (replica.lacksWriteLease()) {
+      onExecuted.accept(operation);
+    } else {
+      replica.submitWrites(List.of(operation));
     }
   }
 
