@@ -165,7 +165,7 @@ class PipeliningTest {
     while (server.metrics.getCount(Counter.COMMANDS) < answeredCount) {
       Submission submission = service.heldSubmissions.poll();
       if (submission == null) {
-        Thread.yield();
+        Thread.onSpinWait();
       } else if (submission.operation().getKeys().contains(refusedKey)) {
         submission.operation().onFailure(failure);
       } else {
