@@ -249,6 +249,11 @@ public final class ControlPlane {
     schedulePublication();
   }
 
+  /** See {@link LeaderDirectory#findSpareBytes}. Call it on the control scheduler. */
+  public @Nullable Long findSpareBytes(int nodeId) {
+    return directory.findSpareBytes(nodeId);
+  }
+
   /** Returns the Raft host on which groups must start for their leaders to be announced. */
   public Consensus getConsensus() {
     return consensus;

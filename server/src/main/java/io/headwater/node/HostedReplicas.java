@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HostedReplicas {
   private final NodeStore store;
   private final NodeForwarder forwarder;
+  private final DiskBudget diskBudget;
   private final List<Scheduler> schedulers;
   private final ReplicaContext replicaContext;
   private final ReplicationContext replicationContext;
@@ -35,10 +36,12 @@ final class HostedReplicas {
       int partitionCount,
       NodeResources resources,
       NodeForwarder forwarder,
+      DiskBudget diskBudget,
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
     this.store = resources.store();
     this.forwarder = forwarder;
+    this.diskBudget = diskBudget;
     this.schedulers = resources.partitionSchedulers();
     this.replicaContext = replicaContext;
     this.replicationContext = replicationContext;
@@ -69,8 +72,8 @@ final class HostedReplicas {
             initialMembership,
             store.openPartition(partition),
             schedulers.get(index),
-            replicaContext,
-            replicationContext);
+            replicaContext.withDiskFull(() -> diskBudget.shouldRefuseGrowth(partition)),
+            replicationContext.withConfig(() -> diskBudget.getConfig(partition)));
     partitions.set(partition, hosted);
     replicas.put(partition, new HostedPartition(hosted, forwarder));
   }

@@ -42,7 +42,6 @@ import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.StoreStatus;
 import io.headwater.transport.PeerMesh;
 import io.headwater.transport.PeerNetwork;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +62,6 @@ public final class NodeCore implements KeyValueService {
   /** Gives the pool of a {@link HeapBudget} 32 MiB of the smallest heap. */
   private static final int HEAP_BUDGET_DIVISOR = 20;
 
-  private static final Duration RECLAIM_PERIOD = Duration.ofSeconds(3);
-
   private final NodeConfig config;
   private final NodeResources resources;
   private final PeerMesh mesh;
@@ -76,7 +73,7 @@ public final class NodeCore implements KeyValueService {
   private final StallMonitor stallMonitor;
   private final DelayMonitor delayMonitor;
   private final PartitionStatistics statistics;
-  private volatile ReplicationConfig replicationConfig;
+  private final DiskBudget diskBudget;
   private volatile boolean warmingUp;
 
   /**
@@ -117,6 +114,15 @@ public final class NodeCore implements KeyValueService {
     raftHost.setChangeCounter(resources.store()::getChangeCount);
     raftHost.setMaxRetainedBytes(config.storage().logRetentionMaxBytes());
     raftHost.setSnapshotRate(config.cluster().rebalancing().snapshotMaxBytesPerSecond());
+    ReplicationConfig replicationConfig =
+        createReplicationConfig(config, config.cluster().partitionCount());
+    diskBudget =
+        new DiskBudget(
+            raftHost,
+            resources.store(),
+            resources.raftConfig().minFreeBytes(),
+            config.cluster().partitionCount(),
+            replicationConfig);
     controlPlane =
         new ControlPlane(
             new ControlContext(
@@ -148,7 +154,6 @@ public final class NodeCore implements KeyValueService {
                 partitionReceiver.onPacket(remoteSite, packet);
               }
             });
-    replicationConfig = createReplicationConfig(config, config.cluster().partitionCount());
     long poolBytes = config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR;
     long shareBytes = poolBytes / config.cluster().partitionCount();
     forwarder =
@@ -171,6 +176,7 @@ public final class NodeCore implements KeyValueService {
             config.cluster().partitionCount(),
             resources,
             forwarder,
+            diskBudget,
             new ReplicaContext(
                 controlPlane.getConsensus(),
                 clock,
@@ -179,7 +185,7 @@ public final class NodeCore implements KeyValueService {
                 resources.backgroundExecutor(),
                 new HeapBudget(poolBytes, shareBytes),
                 new LeaderPermits(),
-                this::shouldRefuseWrites),
+                diskBudget::isDiskFull),
             new ReplicationContext(
                 () -> replicationConfig,
                 links::getLink,
@@ -198,7 +204,13 @@ public final class NodeCore implements KeyValueService {
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();
-    resources.controlScheduler().scheduleRepeatedly(RECLAIM_PERIOD, this::reclaimSpace);
+    resources
+        .controlScheduler()
+        .scheduleRepeatedly(
+            DiskBudget.UPDATE_PERIOD,
+            () ->
+                diskBudget.updateLimits(
+                    replicas.getReplicas(), mesh.getLocalNodeId(), controlPlane::findSpareBytes));
     resources
         .controlScheduler()
         .scheduleRepeatedly(
@@ -378,16 +390,6 @@ public final class NodeCore implements KeyValueService {
     return failure != null ? failure : stallMonitor.getStall();
   }
 
-  private void reclaimSpace() {
-    if (raftHost.isDiskFull()) {
-      resources.store().reclaimSpace(raftHost.getFreeBytes());
-    }
-  }
-
-  private boolean shouldRefuseWrites() {
-    return raftHost.isDiskFull() || resources.store().getStatus().writeFailure() != null;
-  }
-
   private void deliverPacket(String remoteSite, Packet packet) {
     ReplicatedPartition hosted = findPartition(packet.partition());
     if (!forwarder.tryReceivePacket(remoteSite, packet) && hosted != null) {
@@ -409,8 +411,8 @@ public final class NodeCore implements KeyValueService {
     @Override
     public void applySettings(Settings settings) {
       settings.linkAddresses().forEach(links::setLinkAddresses);
-
-      replicationConfig = createReplicationConfig(config, settings.maxReplicasPerNode());
+      int replicaCount = settings.maxReplicasPerNode();
+      diskBudget.setConfiguredBounds(createReplicationConfig(config, replicaCount), replicaCount);
     }
 
     @Override
@@ -494,7 +496,12 @@ public final class NodeCore implements KeyValueService {
 
     @Override
     public boolean isDiskFull() {
-      return raftHost.isDiskFull() || getStoreStatus().diskFull();
+      return diskBudget.isDiskFull();
+    }
+
+    @Override
+    public long getSpareBytes() {
+      return diskBudget.getSpareBytes();
     }
 
     @Override

@@ -44,13 +44,19 @@ public interface Engine extends EngineView {
     return 0;
   }
 
-  /** Returns an upper bound of the temporary disk space that {@link #requestCompaction} needs. */
-  default long getCompactionSpaceBytes() {
+  /** Returns the size of a key range of {@link Family#STATE} in the files, with deleted rows. */
+  default long estimateStateBytes(byte[] startKey, byte[] endKey) {
     return 0;
   }
 
-  /** Frees the space of the overwritten and deleted rows, in the background. */
-  default void requestCompaction() {}
+  /**
+   * Frees the space of the overwritten and deleted rows, in the background. Each step waits until
+   * the disk has space for its output, which has at most {@code liveBytes}.
+   */
+  default void requestCompaction(long liveBytes) {}
+
+  /** Frees the space of the deleted rows in a key range of {@link Family#STATE}, likewise. */
+  default void requestStateCompaction(byte[] startKey, byte[] endKey) {}
 
   /** Deletes all rows and files, durably. Open snapshots and cursors keep their contents. */
   void clear();

@@ -39,8 +39,11 @@ public final class EngineNodeStore implements NodeStore {
   }
 
   @Override
-  public void reclaimSpace(long freeBytes) {
-    partitions.values().forEach(partition -> partition.reclaimSpace(freeBytes));
+  public void reclaimSpace(long spareBytes, long minFreeBytes) {
+    long shareBytes = Math.floorDiv(spareBytes, Math.max(1, partitions.size()));
+    for (EnginePartitionStore partition : partitions.values()) {
+      partition.reclaimer.reclaimSpace(shareBytes, spareBytes < minFreeBytes);
+    }
   }
 
   @Override

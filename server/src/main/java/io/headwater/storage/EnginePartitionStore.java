@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,9 +35,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EnginePartitionStore.class);
 
-  private static final int MAX_REWRITTEN_BYTES_PER_DELETED_BYTE = 100;
+  /** The metadata of a record, and a key of typical length. */
+  private static final int ROW_OVERHEAD_BYTES = 128;
 
   final int partition;
+  final SpaceReclaimer reclaimer;
   private final Engine engine;
   private final byte[] stateKey = Section.STATE.getStartKey();
   private final HashTree tree = new HashTree();
@@ -54,12 +55,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
    */
   private @Nullable DifferenceImporter differenceImporter;
 
-  /** The size of the keys and records deleted since {@link #reclaimSpace} last compacted. */
-  private final AtomicLong deletedBytes = new AtomicLong();
-
-  private boolean spaceReclaimed;
   private volatile @Nullable String checkpointDamage;
   private volatile long keyCount;
+  private volatile long recordRowBytes;
   private volatile long tombstoneBytes;
 
   /** The share of each slot group in {@link #tombstoneBytes}. Guarded by this object's lock. */
@@ -86,6 +84,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
             () ->
                 new CheckpointWriter(
                     engine, damage -> checkpointDamage = damage, summarizeContents()));
+    reclaimer = new SpaceReclaimer(engine, this);
     scheduler.addPartition();
   }
 
@@ -110,20 +109,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     }
   }
 
-  /**
-   * See {@link NodeStore#reclaimSpace}. The first call compacts in any case, because deletes before
-   * the start are not counted. One thread calls this.
-   */
-  void reclaimSpace(long freeBytes) {
-    long byteCount = deletedBytes.get();
-    long fileBytes = engine.getFileBytes();
-    boolean due = !spaceReclaimed || byteCount > fileBytes / MAX_REWRITTEN_BYTES_PER_DELETED_BYTE;
-    // A job writes its remaining rows before it deletes its old files.
-    if (due && Math.min(fileBytes - byteCount, engine.getCompactionSpaceBytes()) < freeBytes) {
-      spaceReclaimed = true;
-      deletedBytes.addAndGet(-byteCount);
-      flush(engine::requestCompaction);
-    }
+  /** Returns the uncompressed size of the rows of all records and tombstones. Thread-safe. */
+  long estimateLiveBytes() {
+    return recordRowBytes + tombstoneBytes;
   }
 
   /** See {@link Checkpointer#writeCheckpoint}. */
@@ -372,6 +360,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
           indexes.resetHeads();
           checkpointDamage = null;
           keyCount = 0;
+          recordRowBytes = 0;
           tombstoneBytes = 0;
           Arrays.fill(groupTombstoneBytes, 0);
           replacement.run();
@@ -429,7 +418,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     Arrays.setAll(groupTombstoneBytes, state.tombstoneBytes()::get);
     tombstoneBytes = Arrays.stream(groupTombstoneBytes).sum();
     treeLog.loadTree(engine, stateRow);
-    keyCount = tree.summarizeLeaves(LeafRange.ALL).keyCount();
+    TreeSummary contents = tree.summarizeLeaves(LeafRange.ALL);
+    keyCount = contents.keyCount();
+    recordRowBytes = contents.recordBytes() + ROW_OVERHEAD_BYTES * contents.getRecordCount();
     buffer.publishBatch(state.header(), state.queueRange());
   }
 
@@ -456,7 +447,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
     private QueueRange queueRange = getQueueRange();
     private long keyCountChange;
     private long tombstoneBytesChange;
-    private long batchDeletedBytes;
+    private long recordRowBytesChange;
+    private long deletedBytes;
+    private long overwrittenBytes;
 
     @Override
     public void beginEntry(EntryContext entry) {
@@ -475,7 +468,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
       countKey(key, previous, -1);
       countKey(key, metadata, 1);
       if (previous != null && (metadata == null || metadata.isTombstone())) {
-        batchDeletedBytes += (long) key.getBytes().length + previous.recordBytes();
+        deletedBytes += (long) key.getBytes().length + previous.recordBytes();
+      } else if (previous != null && metadata != null) {
+        deletedBytes += Math.max(0, previous.recordBytes() - metadata.recordBytes());
+        overwrittenBytes +=
+            ROW_OVERHEAD_BYTES + Math.min(previous.recordBytes(), metadata.recordBytes());
       }
       steps.add(
           () -> {
@@ -556,7 +553,8 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         keyRows.commitWrites(writes, () -> buffer.publishBatch(nextHeader, queueRange));
         keyCount += keyCountChange;
         tombstoneBytes += tombstoneBytesChange;
-        deletedBytes.addAndGet(batchDeletedBytes);
+        recordRowBytes += recordRowBytesChange;
+        reclaimer.addObsoleteBytes(deletedBytes, overwrittenBytes);
         checkpointer.onBatchPublished();
         addedBytes = Math.max(0, buffer.getCheckpointBytes() - previousBytes);
       }
@@ -577,8 +575,9 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         long byteCount = sign * PartitionStore.estimateTombstoneBytes(key);
         tombstoneBytesChange += byteCount;
         steps.add(() -> groupTombstoneBytes[key.getSlotGroup()] += byteCount);
-      } else if (metadata != null && !key.hasSuffix()) {
-        keyCountChange += sign;
+      } else if (metadata != null) {
+        keyCountChange += key.hasSuffix() ? 0 : sign;
+        recordRowBytesChange += (long) sign * (ROW_OVERHEAD_BYTES + metadata.recordBytes());
       }
     }
   }

@@ -6,10 +6,12 @@ public interface NodeStore extends AutoCloseable {
   PartitionStore openPartition(int groupId);
 
   /**
-   * Starts to free the disk space of deleted keys, which otherwise waits for later writes. Call it
-   * periodically while writes are refused because only {@code freeBytes} remain. Does not block.
+   * Starts to free the disk space of obsolete rows, as far as the disk needs it. One thread calls
+   * this every second. Does not block.
+   *
+   * @param spareBytes the free space above {@code minFreeBytes}; negative if the disk is full
    */
-  void reclaimSpace(long freeBytes);
+  void reclaimSpace(long spareBytes, long minFreeBytes);
 
   /** Returns the number of key changes that all partitions have committed since the start. */
   long getChangeCount();

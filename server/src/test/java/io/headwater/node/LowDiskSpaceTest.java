@@ -2,17 +2,103 @@ package io.headwater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.collection.CollectionEdit;
 import io.headwater.collection.PackedCollection;
 import io.headwater.collection.ValueType;
 import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
+import io.headwater.raft.RaftConfig;
+import io.headwater.record.Records;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The writes of a leader that is below {@code storage.min_free_bytes}. */
+/** Nodes whose free space is near or below {@code storage.min_free_bytes}. */
 class LowDiskSpaceTest {
+  private static final long MIN_FREE_BYTES = RaftConfig.DEFAULT.minFreeBytes();
+
+  @Test
+  void dropsABacklogBeforeItUsesUpTheSpareSpace() {
+    var sites = new TakeoverScript("");
+    sites.cutSites("b");
+    sites.deployment.hosts.get("a-1").disk.setFreeBytes(MIN_FREE_BYTES + (40 << 20));
+    sites.runForSeconds(2);
+
+    writeMegabytes(sites.deployment, 25);
+    assertThat(getBacklogSink(sites).queueOverflowCount()).isZero();
+    writeMegabytes(sites.deployment, 25);
+
+    assertThat(getBacklogSink(sites).queueOverflowCount()).isEqualTo(1);
+    assertThat(getBacklogSink(sites).queueBytes()).isLessThan(25 << 20);
+    sites.deployment.network.healAll();
+    sites.waitUntilStreaming("a");
+    assertThat(sites.deployment.hasKey("b-1", "key")).isTrue();
+  }
+
+  @Test
+  void refusesGrowthUnlessMostReplicasHaveSpace() {
+    var deployment = new CoreDeployment(1, List.of("a"), 3, 1);
+    deployment.waitUntilReady();
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+    deployment.hosts.get("a-2").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    deployment.writeKey("a-1", "key");
+
+    deployment.hosts.get("a-3").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "other")))
+        .isEqualTo(Failure.DISK_FULL);
+    deployment.deleteKey("a-1", "key");
+
+    deployment.hosts.get("a-3").disk.setFreeBytes(2 * MIN_FREE_BYTES);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    deployment.writeKey("a-1", "other");
+
+    deployment.crashNode("a-3");
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "key")))
+        .isEqualTo(Failure.DISK_FULL);
+  }
+
+  @Test
+  void acceptsWritesThatShrinkAPagedCollection() {
+    var sites = new TakeoverScript("");
+    String members =
+        IntStream.range(0, 3000).mapToObj("%0100d"::formatted).collect(Collectors.joining(" "));
+    for (String command : List.of("RPUSH history ", "RPUSH queue ", "SADD items ")) {
+      sites.runTransaction("a", command + members);
+    }
+    sites.deployment.hosts.get("a-1").disk.setFreeBytes(1 << 20);
+    sites.runForSeconds(5);
+
+    assertThat(sites.tryTransaction("a", new ReplyWriter(false), "RPUSH queue x"))
+        .isEqualTo(Failure.DISK_FULL);
+    assertThat(sites.runTransaction("a", "LTRIM history 0 9")).isEqualTo("+OK");
+    sites.runTransaction("a", "SPOP items 2990");
+    for (int step = 0; step < 300; step++) {
+      sites.runTransaction("a", "LPOP queue 10");
+    }
+    assertThat(sites.runTransaction("a", "LLEN queue")).isEqualTo(":0");
+  }
+
+  private static SiteStatus.Sink getBacklogSink(TakeoverScript sites) {
+    return sites.deployment.getStatus("a-1").sinks().getFirst();
+  }
+
+  /** Overwrites one key with random values. */
+  private static void writeMegabytes(CoreDeployment deployment, int megabyteCount) {
+    byte[] value = new byte[250_000];
+    for (int index = 0; index < 4 * megabyteCount; index++) {
+      deployment.simulator.getRandom().nextBytes(value);
+      byte[] record = Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
+      assertThat(deployment.awaitResult(deployment.submitRecord("a-1", "key", record))).isNull();
+    }
+  }
+
   @Test
   void acceptsOnlyWritesThatShrinkAValueWithoutALargeRewrite() {
     var sites = new TakeoverScript("");

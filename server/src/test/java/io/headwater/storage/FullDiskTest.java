@@ -183,7 +183,8 @@ final class FullDiskTest {
       long freeBytes = storeDirectory.toFile().getUsableSpace();
       Files.write(fillerFile, new byte[(int) freeBytes - keyCount * PAYLOAD_BYTES / 2]);
 
-      engines.openEngine(3).requestCompaction();
+      // Only a job whose output is underestimated starts.
+      engines.openEngine(3).requestCompaction(/* liveBytes= */ 0);
       await().atMost(Duration.ofMinutes(1)).until(() -> nodeStore.getStatus().diskFull());
       verifyRecords(store, keyCount);
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which nodes are alive and which groups they lead, from their {@link Announcement}s. A group's
@@ -32,7 +33,8 @@ public final class LeaderDirectory {
   /** Four announcement periods. */
   static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Peer(Announcement announcement, Measurements measurements, long expiryNanos) {
+  private record Peer(
+      Announcement announcement, Measurements measurements, long spareBytes, long expiryNanos) {
     boolean servesFollowerReads() {
       return announcement.acceptsLeadership() && measurements.health().leaderWeight() > 0;
     }
@@ -86,6 +88,12 @@ public final class LeaderDirectory {
     return peer != null && peer.announcement().acceptsLeadership();
   }
 
+  /** Returns the last {@link Heartbeat#spareBytes} of {@code nodeId}, or null if unreachable. */
+  public @Nullable Long findSpareBytes(int nodeId) {
+    Peer peer = livePeers.get(nodeId);
+    return peer == null ? null : peer.spareBytes();
+  }
+
   /** Returns the reachable nodes in ascending order. */
   List<Integer> listReachableNodes() {
     return List.copyOf(livePeers.keySet());
@@ -121,6 +129,7 @@ public final class LeaderDirectory {
         new Peer(
             heartbeat.announcement(),
             heartbeat.measurements(),
+            heartbeat.spareBytes(),
             context.computeDeadline(LIVENESS_TIMEOUT));
     Peer previous = livePeers.put(nodeId, peer);
     changed |=

@@ -11,6 +11,7 @@ import io.headwater.cluster.rpc.ControlMessage.Claim;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
 import io.headwater.link.LinkConfig;
 import io.headwater.raft.RaftGroup;
+import io.headwater.transport.ClusterVersionRange;
 import io.headwater.transport.PeerNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -236,7 +237,10 @@ public final class LocalLeadership {
         monitor.getMeasurements(),
         balancer.getAnnouncedAssignments(),
         context.clock().getOriginId(),
-        context.clock().getNanoTime());
+        context.clock().getNanoTime(),
+        metadata.getDocument().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
+            ? node.getSpareBytes()
+            : Heartbeat.UNKNOWN_SPARE_BYTES);
   }
 
   private void forgetDeletedReplicas() {

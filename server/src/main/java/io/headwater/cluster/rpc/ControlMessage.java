@@ -89,14 +89,19 @@ public sealed interface ControlMessage {
    *
    * @param assignments from the metadata leader, the partitions whose preferred leader is not their
    *     first replica, with that leader
+   * @param spareBytes the sender's free space above its reserve, or -1 if its disk is full. It is
+   *     omitted if it is {@link #UNKNOWN_SPARE_BYTES}, as before {@code cluster_version} 2.
    */
   record Heartbeat(
       Announcement announcement,
       Measurements measurements,
       SortedMap<Integer, Integer> assignments,
       long clockOriginId,
-      long nanoTime)
-      implements ControlMessage {}
+      long nanoTime,
+      long spareBytes)
+      implements ControlMessage {
+    public static final long UNKNOWN_SPARE_BYTES = Long.MAX_VALUE;
+  }
 
   /** Measures a round trip. The {@code reply} repeats the reading of the sender's clock. */
   record Probe(boolean reply, long clockOriginId, long nanoTime) implements ControlMessage {}
@@ -141,7 +146,8 @@ public sealed interface ControlMessage {
               Measurements measurements,
               SortedMap<Integer, Integer> assignments,
               long clockOriginId,
-              long nanoTime) -> {
+              long nanoTime,
+              long spareBytes) -> {
         writer
             .writeByte(0)
             .writeBoolean(acceptsLeadership)
@@ -157,6 +163,9 @@ public sealed interface ControlMessage {
         measurements.writeTo(writer);
         writeMap(assignments, writer);
         writer.writeLong(clockOriginId).writeLong(nanoTime);
+        if (spareBytes != Heartbeat.UNKNOWN_SPARE_BYTES) {
+          writer.writeLong(spareBytes);
+        }
       }
       case Probe(boolean reply, long clockOriginId, long nanoTime) ->
           writer.writeByte(4).writeBoolean(reply).writeLong(clockOriginId).writeLong(nanoTime);
@@ -207,7 +216,8 @@ public sealed interface ControlMessage {
               Measurements.readFrom(reader),
               readMap(reader),
               reader.readLong(),
-              reader.readLong());
+              reader.readLong(),
+              reader.getRemaining() > 0 ? reader.readLong() : Heartbeat.UNKNOWN_SPARE_BYTES);
       case 1 ->
           new Request(
               reader.readLong(),

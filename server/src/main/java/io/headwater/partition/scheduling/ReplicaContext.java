@@ -24,4 +24,16 @@ public record ReplicaContext(
     BackgroundExecutor backgroundExecutor,
     HeapBudget proposalBudget,
     LeaderPermits permits,
-    BooleanSupplier diskFull) {}
+    BooleanSupplier diskFull) {
+  public ReplicaContext withDiskFull(BooleanSupplier partitionDiskFull) {
+    return new ReplicaContext(
+        consensus,
+        clock,
+        random,
+        readExecutor,
+        backgroundExecutor,
+        proposalBudget,
+        permits,
+        partitionDiskFull);
+  }
+}

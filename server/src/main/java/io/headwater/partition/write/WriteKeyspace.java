@@ -195,28 +195,50 @@ final class WriteKeyspace implements Keyspace {
         : null;
   }
 
-  /** The pages and headers of collections count as one record. */
+  /**
+   * The pages and headers of collections count as one record. Released pages are deleted later, so
+   * only the headers show their size.
+   */
   private boolean needsDiskSpace() {
-    long previousPagedBytes = 0;
     long pagedBytes = 0;
+    long freedRowBytes = 0;
+    long freedEntryBytes = 0;
     for (Map.Entry<Key, byte @Nullable []> staged : writes.getRecords().entrySet()) {
+      Key key = staged.getKey();
       byte[] record = staged.getValue();
-      KeyMetadata previous = states.getKeyMetadata(staged.getKey());
+      int nextBytes = record == null ? 0 : record.length;
+      KeyMetadata previous = states.getKeyMetadata(key);
       int previousBytes = previous == null ? 0 : previous.recordBytes();
-      if (staged.getKey().hasSuffix() || (record != null && PagedHeader.isHeader(record))) {
-        previousPagedBytes += previousBytes;
-        pagedBytes += record == null ? 0 : record.length;
-      } else if (record != null && needsDiskSpace(previousBytes, record.length)) {
+      PagedHeader previousHeader = findStoredHeader(key, previousBytes);
+      PagedHeader header = key.hasSuffix() ? null : decodeIfHeader(record);
+      if (key.hasSuffix() || header != null || previousHeader != null) {
+        pagedBytes += nextBytes;
+        freedRowBytes += previousBytes - nextBytes;
+        if (!key.hasSuffix()) {
+          freedEntryBytes +=
+              (previousHeader == null ? previousBytes : previousHeader.countLeafBytes())
+                  - (header == null ? nextBytes : header.countLeafBytes());
+        }
+      } else if (record != null && needsDiskSpace(previousBytes - nextBytes, nextBytes)) {
         return true;
       }
     }
-    return pagedBytes > 0 && needsDiskSpace(previousPagedBytes, pagedBytes);
+    return pagedBytes > 0 && needsDiskSpace(Math.max(freedRowBytes, freedEntryBytes), pagedBytes);
+  }
+
+  private @Nullable PagedHeader findStoredHeader(Key key, int recordBytes) {
+    KeyState state =
+        !key.hasSuffix() && PagedHeader.hasHeaderSize(recordBytes) ? states.getKeyState(key) : null;
+    return state == null ? null : decodeIfHeader(state.record());
+  }
+
+  private static @Nullable PagedHeader decodeIfHeader(byte @Nullable [] record) {
+    return record != null && PagedHeader.isHeader(record) ? PagedHeader.decodeHeader(record) : null;
   }
 
   /** A smaller record frees space, but only after it has been written whole. */
-  private static boolean needsDiskSpace(long previousBytes, long nextBytes) {
-    long freedBytes = previousBytes - nextBytes;
-    return freedBytes <= 0 || nextBytes > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
+  private static boolean needsDiskSpace(long freedBytes, long writtenBytes) {
+    return freedBytes <= 0 || writtenBytes > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
   }
 
   /** Computes the deltas that {@link #writeChanges} would otherwise compute. */

@@ -7,8 +7,10 @@ import java.time.Duration;
 /**
  * The replication settings of one partition.
  *
- * @param queueMaxBytes the partition's share of {@code replication.queue_max_bytes}
- * @param tombstoneMaxBytes the partition's share of {@code replication.tombstone_max_bytes}
+ * @param queueMaxBytes the partition's share of {@code replication.queue_max_bytes}, or of the
+ *     spare disk space if that is lower
+ * @param tombstoneMaxBytes the partition's share of {@code replication.tombstone_max_bytes},
+ *     likewise
  * @param catchUp how a backlog that the queue still holds is sent
  * @param heapShareBytes the partition's share of a pool of the node's heap. It bounds each table
  *     that a session keeps for its lifetime.
@@ -20,4 +22,18 @@ public record ReplicationConfig(
     Duration fullsyncInterval,
     CatchUp catchUp,
     long heapShareBytes,
-    SynchronousKeys synchronousKeys) {}
+    SynchronousKeys synchronousKeys) {
+  /**
+   * Returns these settings with bounds of at most {@code queueBytes} and {@code tombstoneBytes}.
+   */
+  public ReplicationConfig withBoundsBelow(long queueBytes, long tombstoneBytes) {
+    return new ReplicationConfig(
+        siteName,
+        Math.min(queueMaxBytes, queueBytes),
+        Math.min(tombstoneMaxBytes, tombstoneBytes),
+        fullsyncInterval,
+        catchUp,
+        heapShareBytes,
+        synchronousKeys);
+  }
+}

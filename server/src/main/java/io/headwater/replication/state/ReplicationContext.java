@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /**
  * What the partitions of one node share for replication.
  *
- * @param config its shares change with the placement
+ * @param config its shares change with the placement and the free disk space
  * @param links returns the link to a remote site of {@code directive}
  */
 public record ReplicationContext(
@@ -25,6 +25,22 @@ public record ReplicationContext(
     ServedIncarnations served,
     PauseDetector pauseDetector,
     WriteLease writeLease) {
+  public ReplicationContext withConfig(Supplier<ReplicationConfig> partitionConfig) {
+    return new ReplicationContext(
+        partitionConfig,
+        links,
+        directive,
+        epochListener,
+        peerClocks,
+        readAdmission,
+        budgets,
+        repairCache,
+        replyCredit,
+        served,
+        pauseDetector,
+        writeLease);
+  }
+
   /** Learns of epochs above that of the directive. */
   public interface EpochListener {
     /** Called on any thread, and again until the directive has caught up. */

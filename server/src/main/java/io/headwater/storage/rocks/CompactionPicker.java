@@ -26,8 +26,8 @@ final class CompactionPicker {
    *
    * @param pressure see {@link CompactionBacklog#pressure}
    */
-  record Plan(List<CompactionJob> jobs, double pressure, long level0Bytes, long maxGroupBytes) {
-    static final Plan EMPTY = new Plan(List.of(), 0, 0, 0);
+  record Plan(List<CompactionJob> jobs, double pressure) {
+    static final Plan EMPTY = new Plan(List.of(), 0);
   }
 
   /** The sorted runs of one scope, from newest to oldest. */
@@ -122,12 +122,7 @@ final class CompactionPicker {
       addGroupJob(jobs, stack, topLevel == 1 && (resetsLevel1 || stack.getLevel(0) > 1));
       pressure = Math.max(pressure, computeGroupPressure(stack));
     }
-    long maxGroupBytes =
-        groupStacks.stream()
-            .mapToLong(stack -> TableFile.sumBytes(stack.listFiles(stack.runs.size())))
-            .max()
-            .orElse(0);
-    return new Plan(jobs, pressure, TableFile.sumBytes(level0Files), maxGroupBytes);
+    return new Plan(jobs, pressure);
   }
 
   private void addLevel0Job(List<CompactionJob> jobs) {

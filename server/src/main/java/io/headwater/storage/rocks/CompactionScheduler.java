@@ -25,7 +25,7 @@ final class CompactionScheduler {
   static final double ROUTINE_PRIORITY = 0.5;
 
   /** All threads work before {@link WriteThrottle} starts, which is at 1. */
-  private static final double URGENT_PRIORITY = 0.8;
+  static final double URGENT_PRIORITY = 0.8;
 
   private final int maxJobCount;
   private final Executor executor;

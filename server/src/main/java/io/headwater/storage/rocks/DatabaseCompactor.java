@@ -2,6 +2,7 @@ package io.headwater.storage.rocks;
 
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Family;
+import io.headwater.wal.FileDisk;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -19,7 +21,11 @@ import org.rocksdb.SstFileMetaData;
  * After a failed job it starts no other. Thread-safe.
  */
 final class DatabaseCompactor implements CompactionScheduler.JobSource {
-  private record FamilyJob(Family family, FamilyCompactor compactor, CompactionJob job) {}
+  private record FamilyJob(
+      Family family, FamilyCompactor compactor, CompactionJob job, long outputBytes) {}
+
+  /** A range of {@link Family#STATE}; null is no bound. */
+  private record StateJob(byte @Nullable [] startKey, byte @Nullable [] endKey, double priority) {}
 
   /**
    * What a family's plan depends on, so that polling an idle family lists no files.
@@ -30,22 +36,32 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
 
   private static final long NO_REQUEST = -1;
 
+  /** For this many polls, a request waits for older snapshots to close, as most soon do. */
+  private static final int MAX_BLOCKED_POLL_COUNT = 4;
+
   /** Only a slot group with very large keys, or of a partition above 16 GiB, has several files. */
   private static final long MAX_FILE_BYTES = 256L << 20;
 
   private final RocksDatabase database;
   private final CompactionScheduler scheduler;
+  private final CompactionSpace space;
   private final Map<Family, FamilyCompactor> families = new EnumMap<>(Family.class);
   private final Map<Family, PlanInputs> planInputs = new EnumMap<>(Family.class);
 
-  /** The sequence number of a request that has not started. */
+  /** The sequence number of a request that has not started, or only beside older snapshots. */
   private long requestedSequence = NO_REQUEST;
 
-  private boolean stateRequested;
+  private int blockedPollCount;
+  private boolean startedBesideSnapshot;
+  private long requestedLiveBytes;
+
+  /** Bounds the output of each job of the running request. */
+  private long maxRequestOutputBytes = Long.MAX_VALUE;
+
+  private @Nullable StateJob stateJob;
   private boolean stateRunning;
   private @Nullable FamilyJob nextJob;
   private volatile double nextPriority = NO_JOB;
-  private volatile long requestSpaceBytes = Long.MAX_VALUE;
   private volatile boolean hasStartedRequest;
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException failure;
@@ -53,7 +69,9 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   DatabaseCompactor(
       RocksDatabase database,
       Map<Family, CompactionPolicy> policies,
-      CompactionScheduler scheduler) {
+      CompactionScheduler scheduler,
+      CompactionSpace space) {
+    this.space = space;
     this.database = database;
     this.scheduler = scheduler;
     policies.forEach((family, policy) -> families.put(family, new FamilyCompactor(policy)));
@@ -77,32 +95,36 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   CompactionBacklog measureBacklog() {
     checkFiles();
     CompactionBacklog stateBacklog = database.callDatabase(this::measureStateBacklog);
-    long stateBytes =
-        database.callDatabase(
-            () ->
-                database
-                    .getNativeDatabase()
-                    .getLongProperty(
-                        database.getHandle(Family.STATE), "rocksdb.live-sst-files-size"));
     synchronized (this) {
-      requestSpaceBytes =
-          stateBytes
-              + families.values().stream().mapToLong(FamilyCompactor::getRequestSpaceBytes).sum();
+      blockedPollCount = requestedSequence == NO_REQUEST ? 0 : blockedPollCount + 1;
       return families.values().stream()
           .map(FamilyCompactor::getBacklog)
           .reduce(stateBacklog, CompactionBacklog::combineWith);
     }
   }
 
-  /** Asks to drop all rows that are obsolete in the current files, once no snapshot needs them. */
-  synchronized void requestCompaction() {
+  /**
+   * Asks to drop all rows that are obsolete in the current files, which leaves {@code liveBytes}.
+   * If a snapshot needs some of them, the request is repeated once that is closed.
+   */
+  synchronized void requestCompaction(long liveBytes) {
     requestedSequence =
         database.callDatabase(database.getNativeDatabase()::getLatestSequenceNumber);
+    requestedLiveBytes = liveBytes;
+    startedBesideSnapshot = false;
   }
 
-  /** Returns the temporary space of a request, as of the last {@link #measureBacklog}. */
-  long getRequestSpaceBytes() {
-    return requestSpaceBytes;
+  /** Asks to drop the deleted rows in a range of {@link Family#STATE}, ahead of routine jobs. */
+  void requestStateCompaction(byte[] startKey, byte[] endKey) {
+    synchronized (this) {
+      boolean complete = stateJob != null && stateJob.endKey == null;
+      stateJob =
+          new StateJob(
+              complete ? null : startKey,
+              complete ? null : endKey,
+              CompactionScheduler.URGENT_PRIORITY);
+    }
+    checkFiles();
   }
 
   /** Returns whether a {@link #requestCompaction} has been completed. */
@@ -130,16 +152,32 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   public synchronized @Nullable Runnable claimNextJob() {
     FamilyJob claimed = nextJob;
     Runnable task = null;
-    if (stateRequested) {
-      stateRequested = false;
+    StateJob claimedState = stateRunning ? null : stateJob;
+    if (claimedState != null) {
+      stateJob = null;
       stateRunning = true;
-      task = () -> runJob(this::compactState, () -> stateRunning = false);
-    } else if (claimed != null) {
+      task = () -> runJob(() -> compactState(claimedState), () -> stateRunning = false);
+    } else if (claimed != null
+        && space.tryReserve(claimed.job.getInputBytes(), claimed.outputBytes)) {
       claimed.compactor.startJob(claimed.job);
-      task = () -> runJob(() -> compactFiles(claimed), () -> finishJob(claimed));
+      task = () -> runFamilyJob(claimed);
     }
     selectNextJob();
     return task;
+  }
+
+  private void runFamilyJob(FamilyJob claimed) {
+    try {
+      runJob(() -> compactFiles(claimed), () -> finishJob(claimed));
+    } finally {
+      space.measureFreeBytes();
+      space.releaseBytes(claimed.outputBytes);
+    }
+    if (!stopped) {
+      synchronized (this) {
+        selectNextJob();
+      }
+    }
   }
 
   private void runJob(RocksDatabase.NativeCall<Boolean> job, Runnable completion) {
@@ -173,34 +211,54 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
           .getNativeDatabase()
           .compactFiles(
               options, database.getHandle(claimed.family), names, job.outputLevel(), 0, null);
+    } catch (RocksDBException exception) {
+      if (FileDisk.isDiskFull(String.valueOf(exception.getMessage()))) {
+        space.recordLackOfSpace(job.getInputBytes());
+      }
+      throw exception;
     }
     return true;
   }
 
-  private boolean compactState() throws RocksDBException {
+  private boolean compactState(StateJob job) throws RocksDBException {
     try (var options = new CompactRangeOptions().setAllowWriteStall(true)) {
+      if (job.endKey != null) {
+        // A snapshot may have kept deleted rows in the last level, which nothing else rewrites.
+        options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      }
       database
           .getNativeDatabase()
-          .compactRange(database.getHandle(Family.STATE), null, null, options);
+          .compactRange(database.getHandle(Family.STATE), job.startKey, job.endKey, options);
     }
     return true;
   }
 
   private void updatePlans() {
     long snapshotSequence = database.callDatabase(this::readOldestSnapshotSequence);
-    if (requestedSequence != NO_REQUEST
-        && requestedSequence <= snapshotSequence
-        && !isRequestRunning()) {
-      requestedSequence = NO_REQUEST;
-      hasStartedRequest = true;
-      stateRequested = true;
-      families.values().forEach(FamilyCompactor::requestFullMerge);
-      planInputs.clear();
+    if (requestedSequence != NO_REQUEST) {
+      advanceRequest(/* blocked= */ requestedSequence > snapshotSequence);
     }
     families.forEach(
         (family, compactor) ->
             database.callDatabase(() -> updatePlan(family, compactor, snapshotSequence)));
     selectNextJob();
+  }
+
+  private void advanceRequest(boolean blocked) {
+    maxRequestOutputBytes = blocked ? Long.MAX_VALUE : requestedLiveBytes;
+    if (isRequestRunning()
+        || (blocked && (startedBesideSnapshot || blockedPollCount < MAX_BLOCKED_POLL_COUNT))) {
+      return;
+    }
+    startedBesideSnapshot = blocked;
+    blockedPollCount = 0;
+    if (!blocked) {
+      requestedSequence = NO_REQUEST;
+      hasStartedRequest = true;
+    }
+    stateJob = new StateJob(null, null, CompactionScheduler.ROUTINE_PRIORITY);
+    families.values().forEach(FamilyCompactor::requestFullMerge);
+    planInputs.clear();
   }
 
   private boolean updatePlan(Family family, FamilyCompactor compactor, long snapshotSequence)
@@ -246,7 +304,7 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   }
 
   private boolean isRequestRunning() {
-    return stateRequested
+    return stateJob != null
         || stateRunning
         || families.values().stream().anyMatch(FamilyCompactor::hasRequest);
   }
@@ -254,16 +312,24 @@ final class DatabaseCompactor implements CompactionScheduler.JobSource {
   private void selectNextJob() {
     FamilyJob best = null;
     for (var entry : families.entrySet()) {
-      CompactionJob job = entry.getValue().findNextJob();
+      FamilyCompactor compactor = entry.getValue();
+      long maxOutputBytes = compactor.hasRequest() ? maxRequestOutputBytes : Long.MAX_VALUE;
+      CompactionJob job =
+          compactor.findNextJob(
+              due -> {
+                long inputBytes = due.getInputBytes();
+                return space.hasSpaceFor(inputBytes, Math.min(inputBytes, maxOutputBytes));
+              });
       if (job != null && (best == null || job.priority() > best.job.priority())) {
-        best = new FamilyJob(entry.getKey(), entry.getValue(), job);
+        best =
+            new FamilyJob(
+                entry.getKey(), compactor, job, Math.min(job.getInputBytes(), maxOutputBytes));
       }
     }
     nextJob = best;
     nextPriority =
-        stateRequested
-            ? Math.max(
-                CompactionScheduler.ROUTINE_PRIORITY, best == null ? NO_JOB : best.job.priority())
-            : best == null ? NO_JOB : best.job.priority();
+        Math.max(
+            stateJob == null || stateRunning ? NO_JOB : stateJob.priority,
+            best == null ? NO_JOB : best.job.priority());
   }
 }

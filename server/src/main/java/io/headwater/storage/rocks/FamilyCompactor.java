@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class FamilyCompactor {
   /** The number of values of a row key's first byte. */
   private static final int MAX_GROUP_COUNT = 256;
-
-  /** The routine jobs of a node with 32 cores. */
-  private static final int MAX_CONCURRENT_GROUP_COUNT = 4;
 
   private final CompactionPolicy policy;
 
@@ -45,9 +43,10 @@ final class FamilyCompactor {
     }
   }
 
-  /** Returns the due job with the highest priority that no running job excludes. */
-  @Nullable CompactionJob findNextJob() {
+  /** Returns the due job with the highest priority that fits and no running job excludes. */
+  @Nullable CompactionJob findNextJob(Predicate<CompactionJob> hasSpace) {
     return plan.jobs().stream()
+        .filter(hasSpace)
         .filter(job -> runningJobs.keySet().stream().noneMatch(job.scope()::overlaps))
         .max(Comparator.comparingDouble(CompactionJob::priority))
         .orElse(null);
@@ -76,11 +75,6 @@ final class FamilyCompactor {
 
   boolean hasRequest() {
     return level0Requested || !requestedGroups.isEmpty();
-  }
-
-  /** Level 0 moves first, and then a few slot groups are merged at a time. */
-  long getRequestSpaceBytes() {
-    return Math.max(plan.level0Bytes(), MAX_CONCURRENT_GROUP_COUNT * plan.maxGroupBytes());
   }
 
   CompactionBacklog getBacklog() {

@@ -16,10 +16,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -78,7 +80,8 @@ final class RocksDatabase implements Snapshot {
       RocksOptions sharedOptions,
       RocksOptions.Mode mode,
       ParallelReader parallelReader,
-      CompactionScheduler compactionScheduler) {
+      CompactionScheduler compactionScheduler,
+      CompactionSpace compactionSpace) {
     this.directory = directory;
     this.mode = mode;
     readOnly = mode == RocksOptions.Mode.READ_ONLY;
@@ -95,7 +98,9 @@ final class RocksDatabase implements Snapshot {
       closeOptions();
       throw RocksErrors.translateException(directory, exception);
     }
-    compactor = new DatabaseCompactor(this, sharedOptions.createPolicies(), compactionScheduler);
+    compactor =
+        new DatabaseCompactor(
+            this, sharedOptions.createPolicies(), compactionScheduler, compactionSpace);
   }
 
   /** Throws unless each family has the identifier that {@link RocksBatchEncoder} assumes. */
@@ -136,6 +141,21 @@ final class RocksDatabase implements Snapshot {
 
   long getFileBytes() {
     return callDatabase(() -> options.fileManager().getTotalSize());
+  }
+
+  /** Returns the size of a key range in the table files. May read their indexes. */
+  long estimateBytes(Family family, byte[] startKey, byte[] endKey) {
+    return callDatabase(
+        () -> {
+          try (var start = new Slice(startKey);
+              var end = new Slice(endKey)) {
+            return database
+                .getApproximateSizes(
+                    getHandle(family),
+                    List.of(new Range(start, end)),
+                    SizeApproximationFlag.INCLUDE_FILES)[0];
+          }
+        });
   }
 
   DatabaseCompactor getCompactor() {

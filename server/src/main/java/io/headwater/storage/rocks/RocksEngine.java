@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -228,16 +229,25 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public long getCompactionSpaceBytes() {
-    return readDatabase(current -> current.getCompactor().getRequestSpaceBytes(), 0L);
+  public long estimateStateBytes(byte[] startKey, byte[] endKey) {
+    return readDatabase(current -> current.estimateBytes(Family.STATE, startKey, endKey), 0L);
   }
 
   @Override
-  public void requestCompaction() {
+  public void requestCompaction(long liveBytes) {
+    callCompactor(compactor -> compactor.requestCompaction(liveBytes));
+  }
+
+  @Override
+  public void requestStateCompaction(byte[] startKey, byte[] endKey) {
+    callCompactor(compactor -> compactor.requestStateCompaction(startKey, endKey));
+  }
+
+  private void callCompactor(Consumer<DatabaseCompactor> call) {
     var _ =
         readDatabase(
             current -> {
-              current.getCompactor().requestCompaction();
+              call.accept(current.getCompactor());
               return true;
             },
             false);
@@ -376,7 +386,7 @@ final class RocksEngine implements Engine {
       uncompactedImport = false;
     }
     if (uncompactedImport) {
-      requestCompaction();
+      requestCompaction(Long.MAX_VALUE);
     }
   }
 

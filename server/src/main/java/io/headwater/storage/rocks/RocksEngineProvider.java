@@ -81,6 +81,7 @@ public final class RocksEngineProvider implements EngineProvider {
       createExecutor("storage-import-", IMPORT_THREAD_COUNT);
   private final ExecutorService compactionExecutor;
   private final CompactionScheduler compactionScheduler;
+  private final CompactionSpace compactionSpace;
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final LongAdder stallNanos = new LongAdder();
@@ -104,8 +105,10 @@ public final class RocksEngineProvider implements EngineProvider {
     compactionExecutor = createExecutor("storage-compaction-", maxJobCount);
     compactionScheduler =
         new CompactionScheduler(maxJobCount, job -> compactionExecutor.execute(() -> runTask(job)));
+    compactionSpace = new CompactionSpace(() -> adjuster.readFreeBytes(config.directory));
     status = new StoreStatus(null, false, false, 0, 0, 0, 0, options.getMaxReplicaCount());
     scheduleRepeatedly(MONITOR_INTERVAL, this::updateStatus);
+    scheduleRepeatedly(MONITOR_INTERVAL, compactionSpace::handleTick);
     scheduleRepeatedly(MONITOR_INTERVAL, this::divideDescriptors);
     scheduleRepeatedly(MONITOR_INTERVAL, this::deleteObsoleteDatabases);
     scheduleRepeatedly(MONITOR_INTERVAL, () -> options.getWriteRate().adjustRate(MONITOR_INTERVAL));
@@ -224,7 +227,9 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   RocksDatabase openDatabase(Path directory, RocksOptions.Mode mode) {
-    var database = new RocksDatabase(directory, options, mode, parallelReader, compactionScheduler);
+    var database =
+        new RocksDatabase(
+            directory, options, mode, parallelReader, compactionScheduler, compactionSpace);
     try {
       database.checkFamilyIds();
       RocksRedoLog.checkFormatVersion(database);

@@ -4,6 +4,7 @@ import io.headwater.runtime.DescriptorBudget;
 import io.headwater.storage.Family;
 import io.headwater.storage.MemoryBudget;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -51,6 +52,10 @@ final class RocksOptions implements AutoCloseable {
     /** With 0, the tiered families are never compacted. */
     default int getMaxJobCount(int coreCount) {
       return CompactionScheduler.computeThreadCount(coreCount);
+    }
+
+    default long readFreeBytes(Path directory) {
+      return directory.toFile().getUsableSpace();
     }
 
     default void adjustDatabase(DBOptions options) {}

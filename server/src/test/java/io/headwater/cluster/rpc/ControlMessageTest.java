@@ -12,11 +12,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlMessageTest {
-  @Test
-  void rejectsTruncatedHeartbeat() {
+  @ParameterizedTest
+  @ValueSource(longs = {ControlMessage.Heartbeat.UNKNOWN_SPARE_BYTES, -1})
+  void rejectsTruncatedHeartbeat(long spareBytes) {
     List<Claim> claims = List.of(new Claim(3, 7, true));
     var heartbeat =
         new ControlMessage.Heartbeat(
@@ -26,7 +28,8 @@ class ControlMessageTest {
                 new TreeMap<>(Map.of(3, 900))),
             new TreeMap<>(Map.of(4, 2)),
             5,
-            -9);
+            -9,
+            spareBytes);
     byte[] message = heartbeat.encode();
 
     assertThat(ControlMessage.decode(message)).isEqualTo(heartbeat);

@@ -95,7 +95,7 @@ class CompactionBacklogTest {
       RocksDatabase database = TestStores.getDatabase(engines, 0);
       // At this rate, the job takes over 5 minutes.
       adjuster.limiter.setBytesPerSecond(200_000);
-      engine.requestCompaction();
+      engine.requestCompaction(Long.MAX_VALUE);
       await().atMost(TIMEOUT).until(() -> isCompactingRecords(database));
 
       for (int index = 0; index < 8; index++) {

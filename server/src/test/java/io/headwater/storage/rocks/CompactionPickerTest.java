@@ -221,7 +221,7 @@ class CompactionPickerTest {
   }
 
   private boolean tryStartJob() {
-    CompactionJob job = compactor.findNextJob();
+    CompactionJob job = compactor.findNextJob(_ -> true);
     if (job != null) {
       compactor.startJob(job);
       model.startJob(job);

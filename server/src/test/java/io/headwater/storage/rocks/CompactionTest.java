@@ -6,14 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
+import io.headwater.record.Version;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
+import io.headwater.storage.StoreBatch;
+import io.headwater.storage.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.BlockBasedTableConfig;
@@ -23,6 +30,9 @@ import org.rocksdb.DBOptions;
 class CompactionTest {
   private static final int KEY_COUNT = 1000;
   private static final int PAYLOAD_BYTES = 3000;
+
+  /** The spare bytes of a full disk. */
+  private static final long FULL = -1;
 
   @Test
   void freesTheSpaceOfAMassDeletionOnceNoSnapshotNeedsIt(@TempDir Path directory) throws Exception {
@@ -56,18 +66,18 @@ class CompactionTest {
   void reclaimsTheSpaceOfOneUnflushedDeleteAfterItsSnapshotIsClosed(@TempDir Path directory)
       throws Exception {
     int largePayloadBytes = 2 << 20;
-    RocksEngineProvider engines = TestStores.openEngines(directory);
+    RocksEngineProvider engines = openEngines(directory, () -> largePayloadBytes / 2);
     try (NodeStore nodeStore = new EngineNodeStore(engines)) {
       PartitionStore store = nodeStore.openPartition(0);
       TestStores.writeRecords(store, 1000, 100);
       TestStores.writeRecord(
           store, createKey(0), 1001, TestStores.createRecord(0, largePayloadBytes));
       waitForFlush(store);
-      nodeStore.reclaimSpace(Long.MAX_VALUE);
+      nodeStore.reclaimSpace(FULL, 0);
       waitForFlush(store);
       try (PartitionSnapshot _ = store.openSnapshot()) {
         TestStores.writeRecord(store, createKey(0), 1002, null);
-        nodeStore.reclaimSpace(largePayloadBytes / 2);
+        nodeStore.reclaimSpace(FULL, 0);
         waitForFlush(store);
         var _ = measureBacklog(engines);
       }
@@ -84,8 +94,15 @@ class CompactionTest {
   void reclaimsTheSpaceOfAPartitionThatIsLargerThanTheFreeSpace(@TempDir Path directory)
       throws Exception {
     int liveBytes = KEY_COUNT * PAYLOAD_BYTES;
+    var freeBytes = new AtomicLong(Long.MAX_VALUE);
+    var lastFreeBytes = new AtomicLong();
     var smallLevel0 =
         new RocksOptions.Adjuster() {
+          @Override
+          public long readFreeBytes(Path path) {
+            return lastFreeBytes.updateAndGet(_ -> freeBytes.get());
+          }
+
           @Override
           public CompactionPolicy adjustPolicy(Family family, CompactionPolicy policy) {
             return new CompactionPolicy(12, 6, liveBytes / 16, 0.5, 1);
@@ -101,13 +118,112 @@ class CompactionTest {
         TestStores.writeRecord(store, createKey(index), KEY_COUNT + index + 1, null);
       }
 
-      nodeStore.reclaimSpace(liveBytes / 3);
+      freeBytes.set(liveBytes / 3);
+      await().atMost(Duration.ofMinutes(1)).until(() -> lastFreeBytes.get() == liveBytes / 3);
+      nodeStore.reclaimSpace(FULL, 0);
 
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> engines.getPropertySum("rocksdb.live-sst-files-size") < liveBytes * 0.9);
       assertThat(store.getKeyCount()).isEqualTo(KEY_COUNT * 4 / 5);
     }
+  }
+
+  @Test
+  void jobWaitsUntilTheDiskHasSpaceForItsOutput(@TempDir Path directory) throws Exception {
+    int liveBytes = KEY_COUNT * PAYLOAD_BYTES;
+    var freeBytes = new AtomicLong(liveBytes / 2);
+    var sampleCount = new AtomicLong();
+    RocksEngineProvider engines =
+        openEngines(
+            directory,
+            () -> {
+              sampleCount.incrementAndGet();
+              return freeBytes.get();
+            });
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      overwriteRecords(nodeStore.openPartition(0), 4);
+      long startSampleCount = sampleCount.get();
+      await().atMost(Duration.ofMinutes(1)).until(() -> sampleCount.get() > startSampleCount + 3);
+      assertThat(measureBacklog(engines).debtBytes()).isGreaterThan(4L * liveBytes);
+
+      freeBytes.set(10L * liveBytes);
+
+      waitForFileBytesBelow(engines, 2L * liveBytes);
+    }
+  }
+
+  @Test
+  void reclaimsOverwrittenRowsBesideASnapshotBeforeTheDiskIsFull(@TempDir Path directory)
+      throws Exception {
+    int liveBytes = KEY_COUNT * PAYLOAD_BYTES;
+    RocksEngineProvider engines = TestStores.openEngines(directory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, 1, 1);
+      waitForFlush(store);
+      nodeStore.reclaimSpace(liveBytes, 2L * liveBytes);
+      try (PartitionSnapshot _ = store.openSnapshot()) {
+        overwriteRecords(store, 2);
+
+        nodeStore.reclaimSpace(liveBytes, 2L * liveBytes);
+
+        waitForFileBytesBelow(engines, 3L * liveBytes / 2);
+      }
+    }
+  }
+
+  @Test
+  void reclaimsTheTrimmedRowsOfTheQueue(@TempDir Path directory) throws Exception {
+    int queueBytes = KEY_COUNT * PAYLOAD_BYTES;
+    RocksEngineProvider engines = TestStores.openEngines(directory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      StoreBatch batch = store.beginBatch();
+      for (int index = 0; index < KEY_COUNT; index++) {
+        byte[] row = TestStores.createRecord(index, PAYLOAD_BYTES);
+        batch.putRow(Table.QUEUE, new Version(1, index).encodeSortable(), row);
+      }
+      batch.commit(TestStores.HEADER);
+      waitForFlush(store);
+      batch = store.beginBatch();
+      batch.deleteRowsBefore(Table.QUEUE, new Version(1, KEY_COUNT - 10).encodeSortable());
+      batch.commit(TestStores.HEADER);
+
+      nodeStore.reclaimSpace(queueBytes, 0);
+
+      waitForFileBytesBelow(engines, queueBytes / 10);
+      List<byte[]> keptRows = new ArrayList<>();
+      store.scanTable(Table.QUEUE, new byte[0], (_, row) -> keptRows.add(row));
+      assertThat(keptRows).hasSize(10);
+    }
+  }
+
+  private static RocksEngineProvider openEngines(Path directory, LongSupplier freeBytes) {
+    return new RocksEngineProvider(
+        TestStores.createConfig(directory, false),
+        new RocksOptions.Adjuster() {
+          @Override
+          public long readFreeBytes(Path path) {
+            return freeBytes.getAsLong();
+          }
+        });
+  }
+
+  private static void overwriteRecords(PartitionStore store, int roundCount) throws Exception {
+    for (int sequence = 2; sequence < 2 + roundCount * KEY_COUNT; sequence++) {
+      byte[] record = TestStores.createRecord(sequence, PAYLOAD_BYTES);
+      TestStores.writeRecord(store, createKey(sequence % KEY_COUNT), sequence, record);
+      if (sequence % KEY_COUNT == 1) {
+        waitForFlush(store);
+      }
+    }
+  }
+
+  private static void waitForFileBytesBelow(RocksEngineProvider engines, long byteCount) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> engines.getPropertySum("rocksdb.live-sst-files-size") < byteCount);
   }
 
   @Test

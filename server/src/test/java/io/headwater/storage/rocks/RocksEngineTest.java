@@ -272,7 +272,7 @@ class RocksEngineTest {
       snapshots.add(idleStore.openSnapshot());
     }
     RocksDatabase database = TestStores.getDatabase(engines, 0);
-    engines.openEngine(0).requestCompaction();
+    engines.openEngine(0).requestCompaction(Long.MAX_VALUE);
     await().atMost(TIMEOUT).until(() -> database.getFileBytes() < 2 << 20);
     snapshots.forEach(PartitionSnapshot::close);
   }

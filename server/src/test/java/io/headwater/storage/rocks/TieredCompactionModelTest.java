@@ -87,7 +87,7 @@ class TieredCompactionModelTest {
         case 1 -> crashEngines(directory.resolve("store" + flush));
         case 2 -> transferFiles();
         case 10 -> restoreFiles(flush);
-        case 3 -> engine.requestCompaction();
+        case 3 -> engine.requestCompaction(Long.MAX_VALUE);
         case 4, 5, 6 ->
             snapshots.add(new OpenSnapshot(engine.openSnapshot(), new TreeMap<>(expectedRows)));
         case 7, 8, 9 -> closeSnapshots();
@@ -98,7 +98,7 @@ class TieredCompactionModelTest {
       assertThat(getDatabase().getCompactor().getFailure()).isNull();
     }
     closeSnapshots();
-    engine.requestCompaction();
+    engine.requestCompaction(Long.MAX_VALUE);
 
     await()
         .atMost(Duration.ofMinutes(2))
