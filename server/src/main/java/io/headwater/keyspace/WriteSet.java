@@ -22,6 +22,7 @@ public final class WriteSet {
   private long byteCount;
   private long subRowBytes;
   private int subRowCount;
+  private int mergedWriteCount;
 
   public boolean containsKey(Key key) {
     return records != null && records.containsKey(key);
@@ -89,18 +90,27 @@ public final class WriteSet {
     return getKeyCount() + confirmedCount > KeyValueService.MAX_OPERATION_KEYS;
   }
 
+  /** Returns how many writes a later one of the same key has replaced. */
+  public int getMergedWriteCount() {
+    return mergedWriteCount;
+  }
+
   public void putRecord(Key key, byte[] record) {
     replaceRecord(key, record);
   }
 
   public void deleteRecord(Key key) {
     if (replaceRecord(key, null) != null) {
-      deleteWrittenRecord(key);
+      markWrittenAndDeleted(key);
     }
   }
 
   public void deleteWrittenRecord(Key key) {
     replaceRecord(key, null);
+    markWrittenAndDeleted(key);
+  }
+
+  private void markWrittenAndDeleted(Key key) {
     if (writtenAndDeletedKeys == null) {
       writtenAndDeletedKeys = new HashSet<>();
     }
@@ -163,6 +173,8 @@ public final class WriteSet {
     if (key.hasSuffix()) {
       subRowBytes += addedBytes;
       subRowCount += records.size() - keyCount;
+    } else if (records.size() == keyCount) {
+      mergedWriteCount++;
     }
     return previous;
   }

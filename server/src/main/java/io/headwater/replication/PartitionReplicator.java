@@ -29,6 +29,7 @@ import io.headwater.replication.takeover.EpochTransitions;
 import io.headwater.replication.takeover.ForkProgress;
 import io.headwater.replication.takeover.PartitionAnswer;
 import io.headwater.replication.takeover.PromotionRequest;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,14 @@ final class PartitionReplicator implements LeaderListener {
     if (writes.beginsFlush()) {
       state.takeover.flushEpoch = state.epoch;
       context.addStateToEntry();
+    }
+    if (role instanceof SourceRole
+        && writes.getMergedWriteCount() > 0
+        && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5) {
+      context
+          .getEntryBuilder()
+          .setState(
+              context.getPendingState().getState().addMergedWrites(writes.getMergedWriteCount()));
     }
     if (role instanceof SourceRole && !writes.getConfirmedKeys().isEmpty()) {
       writes.getConfirmedKeys().forEach(key -> MissedRemovals.recordRemoval(context, key));

@@ -85,6 +85,7 @@ final class SinkTracker {
   private final SessionContinuity continuity;
   private final LostWriteReceiver lostWriteReceiver;
   private final SinkLag lag;
+  private final PendingWriteCounter pendingWriteCounter;
   private final SinkBacklog backlog;
   private final SinkConfirmations confirmations;
 
@@ -102,6 +103,7 @@ final class SinkTracker {
     this.lostWriteReceiver = new LostWriteReceiver(context, synchronousWrites, name, record);
     this.link = context.site().links().apply(name);
     this.requests = new FullsyncRequests(context, record, link);
+    this.pendingWriteCounter = new PendingWriteCounter(record);
     this.lag = new SinkLag(context, record);
     this.backlog = new SinkBacklog(context, name, record, this::getStream);
     this.confirmations = new SinkConfirmations(context, this, link);
@@ -154,6 +156,7 @@ final class SinkTracker {
   }
 
   void runTick() {
+    pendingWriteCounter.recordSample(context.getAppliedState());
     SiteDirective.RemoteSite site = context.getDirective().findRemoteSite(name);
     boolean enabled = site != null && !site.paused() && link.isConnected();
     long pendingResetId = getPendingResetId();
@@ -437,7 +440,7 @@ final class SinkTracker {
     return new ReplicationStatus.Sink(
         name,
         getProgress(),
-        Math.max(0, applied.position().sequence() - record.getConfirmedSequence()),
+        pendingWriteCounter.countWrites(applied),
         backlog.countQueuedBytes(),
         record.overflowCount,
         record.fullsyncCount,

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param queueStart where the real-time queue begins; it ends at {@code position}
  * @param confirmedPosition at the source, the position through which every sink is complete
  * @param purgedThrough the highest version of a tombstone that this site has removed
+ * @param mergedWriteCount since this site became the source, the writes that share their change
+ *     with a later write of the same key. It is 0 in other roles, and below {@code cluster_version}
+ *     2.
  */
 public record PartitionState(
     PartitionRole role,
@@ -27,10 +30,12 @@ public record PartitionState(
     Version confirmedPosition,
     Version purgedThrough,
     UndoState undo,
-    DivergenceState divergence) {
+    DivergenceState divergence,
+    long mergedWriteCount) {
   /** The flags share a byte with the ordinal of the role. Each announces a trailing component. */
-  private static final int ROLE_MASK = 0x1f;
+  private static final int ROLE_MASK = 0x0f;
 
+  private static final int MERGED_WRITES_FLAG = 0x10;
   private static final int DIVERGENCE_FLAG = 0x20;
   private static final int UNDO_FLAG = 0x40;
 
@@ -48,7 +53,8 @@ public record PartitionState(
           Version.ZERO,
           Version.ZERO,
           UndoState.EMPTY,
-          DivergenceState.EMPTY);
+          DivergenceState.EMPTY,
+          0);
 
   static PartitionState readFrom(ByteReader reader) {
     int flags = reader.readByte();
@@ -65,7 +71,8 @@ public record PartitionState(
         Version.readRelative(reader, epoch),
         Version.readRelative(reader, epoch),
         readUndoState(reader, flags),
-        (flags & DIVERGENCE_FLAG) != 0 ? DivergenceState.readFrom(reader) : DivergenceState.EMPTY);
+        (flags & DIVERGENCE_FLAG) != 0 ? DivergenceState.readFrom(reader) : DivergenceState.EMPTY,
+        (flags & MERGED_WRITES_FLAG) != 0 ? reader.readVarint() : 0);
   }
 
   private static UndoState readUndoState(ByteReader reader, int flags) {
@@ -80,7 +87,10 @@ public record PartitionState(
     boolean hasDivergence =
         (divergence.groups() | divergence.getQuarantineGroups()) != SlotGroups.NONE;
     writer.writeByte(
-        ROLES.indexOf(role) | (hasUndo ? UNDO_FLAG : 0) | (hasDivergence ? DIVERGENCE_FLAG : 0));
+        ROLES.indexOf(role)
+            | (hasUndo ? UNDO_FLAG : 0)
+            | (hasDivergence ? DIVERGENCE_FLAG : 0)
+            | (mergedWriteCount != 0 ? MERGED_WRITES_FLAG : 0));
     position.writeTo(writer);
     queueStart.position().writeRelative(writer, position.epoch());
     writer.writeVarint(queueStart.byteOffset()).writeVarint(queueEndOffset);
@@ -91,6 +101,9 @@ public record PartitionState(
     }
     if (hasDivergence) {
       divergence.writeTo(writer);
+    }
+    if (mergedWriteCount != 0) {
+      writer.writeVarint(mergedWriteCount);
     }
   }
 
@@ -155,7 +168,8 @@ public record PartitionState(
         newConfirmedPosition,
         purgedThrough,
         undo,
-        divergence);
+        divergence,
+        mergedWriteCount);
   }
 
   public PartitionState withQueueEnd(Version newPosition, long newQueueEndOffset) {
@@ -167,7 +181,8 @@ public record PartitionState(
         confirmedPosition,
         purgedThrough,
         undo,
-        divergence);
+        divergence,
+        mergedWriteCount);
   }
 
   public PartitionState withPurgedThrough(Version version) {
@@ -179,7 +194,8 @@ public record PartitionState(
         confirmedPosition,
         Version.max(purgedThrough, version),
         undo,
-        divergence);
+        divergence,
+        mergedWriteCount);
   }
 
   public PartitionState withUndo(UndoState newUndo) {
@@ -191,7 +207,8 @@ public record PartitionState(
         confirmedPosition,
         purgedThrough,
         newUndo,
-        divergence);
+        divergence,
+        mergedWriteCount);
   }
 
   public PartitionState withDivergence(DivergenceState newDivergence) {
@@ -203,7 +220,21 @@ public record PartitionState(
         confirmedPosition,
         purgedThrough,
         undo,
-        newDivergence);
+        newDivergence,
+        mergedWriteCount);
+  }
+
+  public PartitionState addMergedWrites(int count) {
+    return new PartitionState(
+        role,
+        position,
+        queueStart,
+        queueEndOffset,
+        confirmedPosition,
+        purgedThrough,
+        undo,
+        divergence,
+        mergedWriteCount + count);
   }
 
   private PartitionState withQueue(
@@ -216,6 +247,7 @@ public record PartitionState(
         confirmedPosition,
         purgedThrough,
         undo,
-        divergence);
+        divergence,
+        newRole == PartitionRole.SOURCE ? mergedWriteCount : 0);
   }
 }

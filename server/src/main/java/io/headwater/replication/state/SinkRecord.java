@@ -16,6 +16,11 @@ public final class SinkRecord {
     static final Version OPEN_END = new Version(Long.MAX_VALUE, 0);
   }
 
+  /** The flags share the last byte of the fixed fields. */
+  private static final int LEARNER_FLAG = 1;
+
+  private static final int MERGED_WRITES_FLAG = 2;
+
   public Version completePosition = Version.ZERO;
 
   /** How far the sink has confirmed the stream, or the stream has skipped. */
@@ -28,6 +33,9 @@ public final class SinkRecord {
    * changes to an earlier source. Only reports use it.
    */
   public long inheritedSequence;
+
+  /** At most the {@code PartitionState.mergedWriteCount} at {@link #getConfirmedSequence}. */
+  public long confirmedMergedWriteCount;
 
   /** Whether the sink serves no reads and has no vote, as of its last acknowledgement. */
   public boolean learner;
@@ -85,7 +93,9 @@ public final class SinkRecord {
     record.quarantinedKeyCount = reader.readVarint();
     record.tombstonesReleased = reader.readBoolean();
     record.inheritedSequence = reader.readVarint();
-    record.learner = reader.readBoolean();
+    int flags = reader.readByte();
+    record.learner = (flags & LEARNER_FLAG) != 0;
+    record.confirmedMergedWriteCount = (flags & MERGED_WRITES_FLAG) != 0 ? reader.readVarint() : 0;
     return record;
   }
 
@@ -101,7 +111,14 @@ public final class SinkRecord {
     writer.writeList(runs, (run, output) -> run.end.writeTo(output.writeLong(run.id)));
     writer.writeVarint(lostWriteCount).writeVarint(conflictCount).writeVarint(quarantinedKeyCount);
     writer.writeBoolean(tombstonesReleased);
-    writer.writeVarint(inheritedSequence).writeBoolean(learner);
+    writer
+        .writeVarint(inheritedSequence)
+        .writeByte(
+            (learner ? LEARNER_FLAG : 0)
+                | (confirmedMergedWriteCount != 0 ? MERGED_WRITES_FLAG : 0));
+    if (confirmedMergedWriteCount != 0) {
+      writer.writeVarint(confirmedMergedWriteCount);
+    }
   }
 
   /** Returns the sequence number above which the sink may lack changes. */
