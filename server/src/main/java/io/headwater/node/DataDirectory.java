@@ -66,6 +66,15 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
+  boolean hasCurrentIdentity() {
+    Path file = path.resolve("identity.json");
+    try {
+      return readIdentity(file).formatVersion() == FORMAT_VERSION;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read %s: %s".formatted(file, e), e);
+    }
+  }
+
   /**
    * Excludes earlier releases. Call it before any migration: 0.1.0 would mistake a migrated store
    * for an empty one.

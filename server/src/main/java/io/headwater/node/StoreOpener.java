@@ -60,4 +60,9 @@ record StoreOpener(NodeConfig config, DataDirectory directory, AdminServer admin
   public void excludeEarlierReleases() {
     directory.upgradeIdentity();
   }
+
+  @Override
+  public boolean areEarlierReleasesExcluded() {
+    return directory.hasCurrentIdentity();
+  }
 }

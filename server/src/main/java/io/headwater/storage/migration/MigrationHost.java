@@ -20,4 +20,9 @@ public interface MigrationHost {
 
   /** Called before the first change. Until then, the previous release can still open the store. */
   default void excludeEarlierReleases() {}
+
+  /** Returns whether {@link #excludeEarlierReleases} was called, in this or an earlier run. */
+  default boolean areEarlierReleasesExcluded() {
+    return false;
+  }
 }

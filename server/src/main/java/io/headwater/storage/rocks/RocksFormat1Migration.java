@@ -5,6 +5,7 @@ import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.migration.Format1Converter;
+import io.headwater.storage.migration.GrowthEstimator;
 import io.headwater.storage.migration.LegacyPartition;
 import io.headwater.storage.migration.LegacyRowKeys;
 import io.headwater.storage.migration.LegacyView.LegacyFamily;
@@ -60,7 +61,7 @@ final class RocksFormat1Migration {
 
   /**
    * Returns the most extra disk space that {@link #migrateStore} needs, if rows grow by {@code
-   * spaceFactor}.
+   * spaceFactor} in addition to what {@link GrowthEstimator} expects.
    */
   long estimateRequiredBytes(double spaceFactor) {
     long requiredBytes = 0;
@@ -71,6 +72,9 @@ final class RocksFormat1Migration {
           long freedBytes = 0;
           for (List<Integer> round : divideIntoRounds(listGroupIds(source))) {
             copiedBytes += (long) (spaceFactor * (double) source.estimateBytes(round));
+            for (int groupId : round) {
+              copiedBytes += GrowthEstimator.estimateGrowthBytes(source, groupId);
+            }
             requiredBytes = Math.max(requiredBytes, copiedBytes - freedBytes);
             freedBytes = source.measureRemovableBytes(round.getLast());
           }

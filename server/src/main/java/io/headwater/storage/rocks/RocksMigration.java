@@ -4,6 +4,7 @@ import io.headwater.runtime.DurableFiles;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.RowKeys;
+import io.headwater.storage.migration.GrowthEstimator;
 import io.headwater.storage.migration.LegacyPartition;
 import io.headwater.storage.migration.MigrationHost;
 import io.headwater.storage.migration.MigrationProgress;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
@@ -197,9 +199,15 @@ final class RocksMigration {
     databases.add(new OldDatabase(groupId, path, generation, RocksFiles.measureDataFiles(path)));
   }
 
-  /** Returns how many partitions to rewrite at once, or throws if the disk has space for none. */
+  /**
+   * Returns how many partitions to rewrite at once. If the disk may lack space for one, it throws,
+   * unless the previous release can no longer start.
+   */
   private int computeConcurrency() {
-    long reservedBytes = host.getMinFreeBytes() + format1.estimateRequiredBytes(SPACE_FACTOR);
+    long reservedBytes =
+        host.getMinFreeBytes()
+            + format1.estimateRequiredBytes(SPACE_FACTOR)
+            + estimateGrowthBytes();
     long freeBytes;
     try {
       freeBytes = hooks.getFreeBytes(directory);
@@ -212,14 +220,34 @@ final class RocksMigration {
         return count;
       }
     }
-    throw new IllegalStateException(
-        "migrating the store in %s to format %d needs %d MiB of free disk space, including storage.min_free_bytes = %d MiB, but %d MiB are free; free some space and start again"
+    String shortage =
+        "migrating the store in %s to format %d needs %d MiB of free disk space, including storage.min_free_bytes = %d MiB, but %d MiB are free"
             .formatted(
                 directory,
                 RowKeys.FORMAT_VERSION,
                 Math.ceilDiv(reservedBytes + computeRequiredBytes(1), 1 << 20),
                 host.getMinFreeBytes() >> 20,
-                freeBytes >> 20));
+                freeBytes >> 20);
+    if (!host.areEarlierReleasesExcluded()) {
+      throw new IllegalStateException(shortage + "; free some space and start again");
+    }
+    LOGGER.warn("{}; continuing the interrupted migration as far as it fits", shortage);
+    return 1;
+  }
+
+  /** The growth of all databases adds up, unlike their temporary copies. */
+  private long estimateGrowthBytes() {
+    var growthBytes = new AtomicLong();
+    visitDatabases(
+        threadCount,
+        old -> {
+          try (var database = new LegacyDatabase(old.path, false)) {
+            growthBytes.addAndGet(GrowthEstimator.estimateGrowthBytes(database, old.groupId));
+          } catch (DamagedDataException damage) {
+            // migrateStore meets the same damage, and handles it.
+          }
+        });
+    return growthBytes.get();
   }
 
   private long computeRequiredBytes(int concurrency) {

@@ -97,6 +97,11 @@ class Format2MigrationTest {
     public void excludeEarlierReleases() {
       earlierReleasesExcluded = true;
     }
+
+    @Override
+    public boolean areEarlierReleasesExcluded() {
+      return earlierReleasesExcluded;
+    }
   }
 
   @TempDir Path directory;
@@ -286,6 +291,45 @@ class Format2MigrationTest {
       verifyPartition(model, store.openPartition(1));
     }
     assertThat(host.earlierReleasesExcluded).isTrue();
+  }
+
+  @Test
+  void needsFreeSpaceForTheGrowthOfAllPartitions() throws Exception {
+    var random = new SplittableRandom(1);
+    byte[] template = new byte[1000];
+    Arrays.fill(template, 0, 300, (byte) 1);
+    for (int offset = 300; offset < template.length; offset++) {
+      template[offset] = (byte) random.nextInt();
+    }
+    for (int groupId = 0; groupId < 8; groupId++) {
+      try (var writer = new LegacyStoreWriter(directory.resolve(groupId + "/1"), 2, groupId)) {
+        for (int index = 0; index < 1500; index++) {
+          template[random.nextInt(300, template.length)]++;
+          byte[] record = Records.createRecord(0, Records.NO_EXPIRY, template, 0, template.length);
+          Key key = createKey(index);
+          writer.putKey(key, KeyState.createState(key, new Version(1, index + 1), record), null);
+        }
+        writer.finishPartition(TestStores.HEADER, TABLE_KEY);
+      }
+    }
+    var host = new RecordingHost(true);
+    long partitionBytes = RocksFiles.measureDataFiles(directory.resolve("0/1"));
+    long freeBytes = host.getMinFreeBytes() + 2 * partitionBytes;
+
+    assertThatThrownBy(() -> openStore(host, freeBytes).close())
+        .hasMessageContaining("of free disk space");
+    assertThat(host.earlierReleasesExcluded).isFalse();
+  }
+
+  @Test
+  void interruptedMigrationMayUseTheReserve() throws Exception {
+    PartitionModel model = writeDatabase(0, "1");
+    var host = new RecordingHost(true);
+    host.excludeEarlierReleases();
+
+    try (NodeStore store = openStore(host, host.getMinFreeBytes())) {
+      verifyPartition(model, store.openPartition(0));
+    }
   }
 
   @Test
