@@ -34,6 +34,17 @@
 - **Test.** `SourceRestartTest.formerSourceAcknowledgesNoWriteAfterAPauseOfTwoSeconds`; all three cases acknowledged writes before.
 - **Cost.** After such a pause, writes resume one handshake later, or 1.5 s later if a sink's link is down.
 
+## A suspended machine, and a forced promotion within a short pause
+
+- **Found by** an independent model that reviewed the design, and the expected failure of this entry.
+- **Symptom.** A source that resumed from a suspend ran reads and writes at once. One that was paused for under 1.5 s, while its links were down and another site was forced, acknowledged writes after they had returned.
+- **Cause.** The monotonic clock stops in a suspend. `promote --force` needed no time, so no threshold could be short enough.
+- **Fix.** The pause detector, the barrier and the read gate take the larger age of both clocks. A forced promotion asks the source, and forks without its answer only after 2 s.
+  So the source has either promised, been paused for long enough to notice, or been running without links, which is the first row below.
+- **Tests.** `SourceRestartTest.formerSourceRunsNoOperationAfterASuspend` and `formerSourceAcknowledgesNoWriteAfterAPauseThatEndsWithAForcedPromotion`; all five cases failed before.
+  With links that stayed up, pauses of 0.4 to 1.4 s lost nothing even before, because the probe waits for a connected site.
+- **Cost.** A forced promotion without the source takes 2 s longer. A forward step of the wall clock by 1.5 s counts as a pause. Reads keep the threshold of 5 s.
+
 ## What remains
 
 `UndetectedFaultTest` has an expected failure for each row.
@@ -44,4 +55,3 @@
 | A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
 | A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
 | A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
-| A former source acknowledges writes after a pause below 1.5 s | Any threshold leaves shorter pauses, and `promote --force` needs no time. Without one, each write waits for the sinks. The threshold stays 5 s for reads, and for a new leader that was not paused itself. |

@@ -4,6 +4,7 @@ import io.headwater.partition.read.RestartReadGate;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.Watermark;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.PauseDetector;
 import java.time.Duration;
@@ -29,14 +30,14 @@ final class RestartBarrier {
   private Duration elapsed = Duration.ZERO;
 
   private boolean releasePending;
-  private long lastTickNanos;
+  private Watermark lastTick;
 
   /**
    * @param replicaStartMillis when this node opened its replica
    */
   RestartBarrier(LeaderContext context, long replicaStartMillis) {
     this.context = context;
-    lastTickNanos = context.getNanoTime();
+    lastTick = Watermark.readClock(context.getClock());
     long resumeMillis =
         context.getClock().getWallTimeMillis()
             - context.site().pauseDetector().getTimeSinceResume().toMillis();
@@ -81,15 +82,16 @@ final class RestartBarrier {
   }
 
   void runTick(Collection<SinkTracker> sinks) {
-    long nowNanos = context.getNanoTime();
-    elapsed = elapsed.plusNanos(Math.min(nowNanos - lastTickNanos, MAX_TICK_DURATION.toNanos()));
+    Watermark now = Watermark.readClock(context.getClock());
+    elapsed =
+        elapsed.plusNanos(Math.min(now.nanos() - lastTick.nanos(), MAX_TICK_DURATION.toNanos()));
     if (wasPaused()) {
       // An answer from before the pause does not rule out a promotion during it.
       sinks.forEach(SinkTracker::discardAnswer);
       elapsed = Duration.ZERO;
       releasePending = true;
     }
-    lastTickNanos = nowNanos;
+    lastTick = now;
     if (releasePending && sinks.stream().anyMatch(this::isAwaited)) {
       context.state().source.activeMillis = 0;
       return;
@@ -125,10 +127,10 @@ final class RestartBarrier {
 
   /** A short stall of this thread alone does not count: the node still answers a promotion. */
   private boolean wasPaused() {
-    return context.hasElapsed(PauseDetector.MIN_PAUSE, lastTickNanos)
-        && (context.hasElapsed(RestartReadGate.MIN_OUTAGE, lastTickNanos)
-            || context.hasElapsed(
-                context.site().pauseDetector().getTimeSinceResume(), lastTickNanos));
+    long ageMillis = lastTick.getAgeMillis(context.getClock());
+    return ageMillis >= PauseDetector.MIN_PAUSE.toMillis()
+        && (ageMillis >= RestartReadGate.MIN_OUTAGE.toMillis()
+            || ageMillis >= context.site().pauseDetector().getTimeSinceResume().toMillis());
   }
 
   private boolean isAwaited(SinkTracker sink) {

@@ -4,19 +4,22 @@ import java.time.Duration;
 
 /**
  * Detects that the whole process did not run, from a gap between the ticks of a thread that never
- * blocks. Thread-safe.
+ * blocks. The monotonic clock stops in a suspended machine, so a gap on the wall clock counts too.
+ * Thread-safe.
  */
 public final class PauseDetector {
-  /** Below the 2 s of silence after which {@code promote} replaces a source without a drain. */
+  /** Below the 2 s of silence after which any promotion replaces a source without its answer. */
   public static final Duration MIN_PAUSE = Duration.ofMillis(1500);
 
   private final Clock clock;
   private long lastTickNanos;
+  private long lastTickMillis;
   private long lastResumeNanos;
 
   public PauseDetector(Clock clock) {
     this.clock = clock;
     lastTickNanos = clock.getNanoTime();
+    lastTickMillis = clock.getWallTimeMillis();
     lastResumeNanos = lastTickNanos;
   }
 
@@ -25,6 +28,7 @@ public final class PauseDetector {
     long nowNanos = clock.getNanoTime();
     lastResumeNanos = findResumeNanos(nowNanos);
     lastTickNanos = nowNanos;
+    lastTickMillis = clock.getWallTimeMillis();
   }
 
   /** Returns the time since the start of the process or the end of its last pause. */
@@ -34,6 +38,9 @@ public final class PauseDetector {
   }
 
   private long findResumeNanos(long nowNanos) {
-    return nowNanos - lastTickNanos >= MIN_PAUSE.toNanos() ? nowNanos : lastResumeNanos;
+    return nowNanos - lastTickNanos >= MIN_PAUSE.toNanos()
+            || clock.getWallTimeMillis() - lastTickMillis >= MIN_PAUSE.toMillis()
+        ? nowNanos
+        : lastResumeNanos;
   }
 }

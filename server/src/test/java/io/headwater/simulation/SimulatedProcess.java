@@ -39,6 +39,7 @@ public final class SimulatedProcess {
   private long backgroundBytesPerSecond;
   private long backgroundDelayNanos;
   private boolean backgroundStopped;
+  private long suspendedNanos;
   private boolean paused;
   private boolean crashed;
 
@@ -51,7 +52,7 @@ public final class SimulatedProcess {
         new Clock() {
           @Override
           public long getNanoTime() {
-            return nanoTimeOrigin + getElapsedNanos();
+            return nanoTimeOrigin + getElapsedNanos() - suspendedNanos;
           }
 
           @Override
@@ -191,6 +192,12 @@ public final class SimulatedProcess {
       simulator.scheduleAfterNanos(drawDelayNanos(), action);
     }
     deferredActions.clear();
+  }
+
+  /** Like {@link #resume} for a suspended machine, whose monotonic clock omits {@code duration}. */
+  public void resumeAfterSuspend(Duration duration) {
+    suspendedNanos += duration.toNanos();
+    resume();
   }
 
   /** Drops all tasks and closes all connections, as SIGKILL does. A running task finishes. */

@@ -2,6 +2,7 @@ package io.headwater.cluster.sites;
 
 import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.model.Candidacy.Kind;
+import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.FailoverState;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
@@ -15,6 +16,7 @@ import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.takeover.ForkProgress;
 import io.headwater.replication.takeover.PartitionAnswer;
 import io.headwater.replication.takeover.PromotionRequest;
+import io.headwater.runtime.PauseDetector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +54,12 @@ final class CandidacyDriver {
   /** A candidacy that no site promises ends, so that it does not depose a source much later. */
   private static final Duration FIRST_PROMISE_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * A source with working links that is silent for this long was paused for {@link
+   * PauseDetector#MIN_PAUSE}, and so asks its sinks before it acknowledges another write.
+   */
+  private static final Duration SOURCE_TIMEOUT = PauseDetector.MIN_PAUSE.plusMillis(500);
+
   /** How long the partitions catch up before they get new answers. */
   private static final Duration FORK_TIMEOUT = Duration.ofSeconds(3);
 
@@ -88,6 +96,9 @@ final class CandidacyDriver {
     final long epoch;
     final BackgroundStep step = new BackgroundStep(context.control(), "the promotion");
     final long promiseDeadlineNanos = context.control().computeDeadline(FIRST_PROMISE_TIMEOUT);
+
+    /** The end of the wait for the previous source, once that has been asked. */
+    @Nullable Long sourceDeadlineNanos;
 
     /** A site that was silent during the probe delays a round, so it is asked only if needed. */
     boolean asksAllMembers;
@@ -193,6 +204,10 @@ final class CandidacyDriver {
           asksAllMembers
               ? document.membership().listMembersExcept(context.getSiteName())
               : candidacy.expectedSites());
+      String source = findAwaitedSource(document, candidacy);
+      if (source != null && !sites.contains(source)) {
+        sites.add(source);
+      }
       return SiteQueries.collectResults(sites, site -> freezeSite(site, document), _ -> false)
           .thenCompose(
               answers -> {
@@ -200,7 +215,9 @@ final class CandidacyDriver {
                 PromotionQuorum.Refusal refusal =
                     quorum.findRefusal(epoch, candidacy.kind(), listRequiredSites(candidacy));
                 asksAllMembers |= refusal != null;
-                if (refusal == null && awaitsProbedSink(candidacy, quorum)) {
+                boolean awaitsSource =
+                    source != null && !answers.containsKey(source) && !hasSourceTimedOut();
+                if (refusal == null && (awaitsSource || awaitsProbedSink(candidacy, quorum))) {
                   return CompletableFuture.completedFuture(null);
                 }
                 return updateCandidacy(
@@ -241,6 +258,30 @@ final class CandidacyDriver {
       return early == null || (early.isDone() && early.join().isEmpty())
           ? queries.freezeSite(site, document)
           : early;
+    }
+
+    /**
+     * Returns the source that a forced promotion must still ask, or null. Other promotions have
+     * observed its silence before their candidacy.
+     */
+    private @Nullable String findAwaitedSource(SiteMetadata document, Candidacy candidacy) {
+      EpochRecord base = document.epochs().findRecord(candidacy.baseEpoch());
+      if (base == null
+          || !(candidacy.kind().isForced() || candidacy.kind() == Kind.REPLACEMENT)
+          || candidacy.forking()
+          || !document.listRemoteSites().contains(base.sourceSite())
+          || !document.membership().isMember(base.sourceSite())
+          || hasSourceTimedOut()) {
+        return null;
+      }
+      if (sourceDeadlineNanos == null) {
+        sourceDeadlineNanos = context.control().computeDeadline(SOURCE_TIMEOUT);
+      }
+      return base.sourceSite();
+    }
+
+    private boolean hasSourceTimedOut() {
+      return sourceDeadlineNanos != null && context.control().hasPassed(sourceDeadlineNanos);
     }
 
     /** A forced promotion gives up a sink that has answered its probe only after a timeout. */

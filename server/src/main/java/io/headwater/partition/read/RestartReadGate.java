@@ -42,6 +42,9 @@ public final class RestartReadGate {
 
   private volatile long lastUpdateNanos;
 
+  /** Unlike the monotonic clock, the wall clock advances while the machine is suspended. */
+  private volatile long lastUpdateMillis;
+
   /** Whether the gate has opened since the last outage that preceded {@link #lastUpdateNanos}. */
   private volatile boolean released;
 
@@ -57,6 +60,7 @@ public final class RestartReadGate {
     this.scheduler = scheduler;
     this.clock = clock;
     this.lastUpdateNanos = clock.getNanoTime();
+    this.lastUpdateMillis = clock.getWallTimeMillis();
   }
 
   boolean isClosed() {
@@ -91,6 +95,7 @@ public final class RestartReadGate {
     // Another role is inconclusive, because log replay may still reach the source role.
     released = wasReleased || (source && getBarrierStatus() == BarrierStatus.RELEASED);
     lastUpdateNanos = nowNanos;
+    lastUpdateMillis = clock.getWallTimeMillis();
     timedOut = false;
     if (!delayedReads.isEmpty() && !isClosed()) {
       retryReads();
@@ -98,7 +103,8 @@ public final class RestartReadGate {
   }
 
   private boolean isOutdated(long nowNanos) {
-    return nowNanos - lastUpdateNanos >= MIN_OUTAGE.toNanos();
+    return nowNanos - lastUpdateNanos >= MIN_OUTAGE.toNanos()
+        || clock.getWallTimeMillis() - lastUpdateMillis >= MIN_OUTAGE.toMillis();
   }
 
   private BarrierStatus getBarrierStatus() {

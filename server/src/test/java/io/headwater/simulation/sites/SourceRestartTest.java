@@ -71,6 +71,41 @@ final class SourceRestartTest {
     assertNoOperationSucceeds(sites, kind);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, UPDATE", "3, UPDATE", "1, READ", "3, READ"})
+  void formerSourceRunsNoOperationAfterASuspend(int nodeCount, Kind kind) {
+    var sites = ScriptedSites.startSites(nodeCount);
+    sites.deployment.setLatency(sites.siteA, sites.siteB, 150);
+    sites.deployment.setLatency(sites.siteA, sites.siteC, 150);
+    sites.isolateSite(sites.siteA);
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    long startNanos = sites.deployment.simulator.getNanoTime();
+    sites.siteA.nodes.forEach(node -> node.process.pause());
+    sites.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(6);
+    sites.deployment.packets.filter =
+        (_, target, _, message) -> target == sites.siteA && message instanceof SourceMessage.Start;
+
+    sites.deployment.network.healAll();
+    var duration = Duration.ofNanos(sites.deployment.simulator.getNanoTime() - startNanos);
+    sites.siteA.nodes.forEach(node -> node.process.resumeAfterSuspend(duration));
+
+    assertNoOperationSucceeds(sites, kind);
+  }
+
+  @Test
+  void formerSourceAcknowledgesNoWriteAfterAPauseThatEndsWithAForcedPromotion() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode source = sites.findLeader(sites.siteA);
+    source.process.pause();
+    sites.isolateSite(sites.siteA);
+    sites.forcePromotion(sites.siteB, 0);
+    sites.deployment.network.healAll();
+    source.process.resume();
+
+    assertThat(sites.tryOperation(source, Kind.UPDATE, sites.getKey(0)).succeeded).isFalse();
+  }
+
   /** An unforced promotion needs 2 s of silence. A follower that resumes can become the leader. */
   @ParameterizedTest
   @CsvSource({"1, true", "3, true", "3, false"})

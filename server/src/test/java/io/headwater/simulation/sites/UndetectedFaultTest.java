@@ -39,21 +39,6 @@ final class UndetectedFaultTest {
   }
 
   @Test
-  void formerSourceAcknowledgesNoWriteAfterAShortPause() {
-    var sites = ScriptedSites.startSites(1);
-    SiteNode source = sites.findLeader(sites.siteA);
-    source.process.pause();
-    sites.isolateSite(sites.siteA);
-    sites.forcePromotion(sites.siteB, 0);
-    sites.deployment.network.healAll();
-    source.process.resume();
-
-    ClientOperation write = sites.tryOperation(source, Kind.UPDATE, sites.getKey(0));
-
-    assertStillFails(8, "lost write", () -> assertThat(write.succeeded).as("lost write").isFalse());
-  }
-
-  @Test
   void pausedLeaderAcknowledgesNoLostWriteAfterTheWindow() {
     // An identical run gives the time of the reply, so that the pause can directly precede it.
     var reference = ScriptedSites.startSites(3);
