@@ -73,7 +73,8 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 29a | | A writer whose own mode is not automatic, once any source has returned to manual failover | It needs no lease. Until [bug 610](../bugs/610-learner-grants-lease.md), that return turned the checker off for all sites. |
 | 30 | `AvailableSource`, `SourceAvailability` | Writes of synchronous keys; in `check`, only while the source is cut off | These keys give up promise 5. |
 | 31 | `SynchronousWritesSurvive` | The fork of an epoch without a majority, for a write that a client first sees after that epoch's source has lost all disks | Of two sites, the sink is promoted in a cut and emptied, and then follows the former source again. It serves nothing of its own epoch. That epoch can return only by a restore or a rollback, which are overrides, or through a later fork, which is compared with all promised writes. `SynchronousKeysTest` has the case, and one before the loss that still fails. |
-| 32 | | A fork below the last one in a site's history when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. |
+| 32 | | A fork below the last one in a site's history when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. Once epoch 3 has shown the key, epoch 4 must not add the write ([bug 612](../bugs/612-read-of-unconfirmed-fork.md)). |
+| 32a | | That second rule for an epoch without a majority, at a site that has not heard of it, and for expiry | Such a site still hides its unconfirmed writes. Expiry is asynchronous. |
 
 ## Commands in the final phase
 

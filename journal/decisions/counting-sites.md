@@ -18,6 +18,8 @@ A site counts for a position only after it has confirmed that position with its 
 | Quorum and donors of a promotion | Member whose partition is no learner. An epoch without a majority also uses learners. | The same |
 | Raise of the epoch | Voters, or all members | The same. A raise adds no data, and with all members no other source exists. |
 | Synchronous write, `WAIT` | Committed member, no learner, position in the current epoch | The same |
+| Read of a synchronous key at a new source | A voter has its group in the new epoch | None: bug 612 |
+| `complete_through` of a source's backup | Its lease, or the marks that a majority has confirmed | The current time: bug 615 |
 | Removal of a sink with synchronous keys | Another streaming member has confirmed a later mark | The same |
 
 ## How the source knows that a site has caught up

@@ -1,5 +1,6 @@
 package io.headwater.backup;
 
+import java.util.function.Supplier;
 import io.headwater.partition.Replica;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.runtime.Clock;
@@ -45,9 +46,9 @@ final class CopySession {
     this.permittedDirectory = permittedDirectory;
   }
 
-  OpenedCopy openBackup() throws ExecutionException, InterruptedException {
+  OpenedCopy openBackup(Supplier<CompletableFuture<BackupSnapshot>> opener) throws ExecutionException, InterruptedException {
     PartitionFiles files = findFiles(AccessMode.WRITE);
-    BackupSnapshot snapshot = awaitSnapshot();
+    BackupSnapshot snapshot = awaitSnapshot(opener.get());
     exporter = snapshot.exporter();
     if (files != null) {
       importer = new BackupImporter(files);
@@ -116,8 +117,7 @@ final class CopySession {
     }
   }
 
-  private BackupSnapshot awaitSnapshot() throws ExecutionException, InterruptedException {
-    CompletableFuture<BackupSnapshot> snapshot = BackupSnapshot.openSnapshot(replica);
+  private BackupSnapshot awaitSnapshot(CompletableFuture<BackupSnapshot> snapshot) throws ExecutionException, InterruptedException {
     try {
       return snapshot.get(SNAPSHOT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (TimeoutException e) {

@@ -1,5 +1,6 @@
 package io.headwater.backup;
 
+import io.headwater.replication.ReplicationControl;
 import io.headwater.partition.Replica;
 import io.headwater.runtime.Scheduler;
 import java.nio.file.Path;
@@ -55,8 +56,8 @@ public final class CopySessions {
     this.permittedDirectory = permittedDirectory;
   }
 
-  public CompletableFuture<OpenedCopy> openBackup(Replica replica, CopyRequest request) {
-    return submitTask(addSession(replica, request), CopySession::openBackup, OpenedCopy::finished);
+  public CompletableFuture<OpenedCopy> openBackup(Replica replica, ReplicationControl control, CopyRequest request) {
+    return submitTask(addSession(replica, request), session -> session.openBackup(control::openBackupSnapshot), OpenedCopy::finished);
   }
 
   public CompletableFuture<OpenedCopy> openRestore(Replica replica, CopyRequest request) {

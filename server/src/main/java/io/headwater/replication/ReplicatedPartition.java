@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.scheduling.ReplicaContext;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedPartition implements ReplicationControl {
   private final Replica replica;
+private final ReplicationContext replicationContext;
   private final SynchronousGate gate;
   private final HeapBudget.Account packetMemory;
   private volatile @Nullable PartitionReplicator replicator;
@@ -45,7 +47,8 @@ public final class ReplicatedPartition implements ReplicationControl {
       Scheduler scheduler,
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
-    packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
+    this.replicationContext = replicationContext;
+packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
     long startMillis = replicaContext.clock().getWallTimeMillis();
     replica =
         new Replica(
@@ -93,7 +96,10 @@ public final class ReplicatedPartition implements ReplicationControl {
     return replica;
   }
 
-  /** Returns null unless this replica leads. */
+  @Override
+public CompletableFuture<BackupSnapshot> openBackupSnapshot() { return BackupSnapshot.openSnapshot(replica, replicationContext); }
+
+/** Returns null unless this replica leads. */
   public @Nullable LeaderView findLeaderView() {
     PartitionReplicator leading = replicator;
     return leading == null ? null : leading.getView();

@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
@@ -108,6 +109,9 @@ public interface ReplicationControl {
   CompletableFuture<Boolean> runRestoreStep(RestoreStep step);
 
   CompletableFuture<KeyVersion> getKeyVersion(byte[] key);
+
+/** See {@link BackupSnapshot#openSnapshot}. A follower serves this request too. */
+CompletableFuture<BackupSnapshot> openBackupSnapshot();
 
   /** Compares {@code sink} with the source at one stream position. Repairs nothing. */
   CompletableFuture<VerifyResult> verifySink(String sink);

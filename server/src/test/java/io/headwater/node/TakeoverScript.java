@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import io.headwater.replication.ReplicatedPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -181,13 +182,13 @@ final class TakeoverScript {
     int partitionCount = deployment.getCore(getNode(site)).getTopology().partitions().size();
     return new Backup(
         IntStream.range(0, partitionCount)
-            .mapToObj(partition -> createBackup(getReplica(site, partition)))
+            .mapToObj(partition -> createBackup(deployment.getCore(getNode(site)).findPartition(partition)))
             .toList());
   }
 
-  private PartitionBackup createBackup(Replica replica) {
+  private PartitionBackup createBackup(ReplicatedPartition partition) {
     return PartitionBackup.readSnapshot(
-        deployment.awaitResult(BackupSnapshot.openSnapshot(replica)));
+        deployment.awaitResult(partition.openBackupSnapshot()));
   }
 
   /**

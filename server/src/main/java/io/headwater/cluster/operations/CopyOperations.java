@@ -17,7 +17,7 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
-import io.headwater.partition.Replica;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,9 +82,9 @@ public final class CopyOperations {
 
   public void registerHandlers(CallServer server) {
     server.registerProcedure(
-        OPEN_BACKUP, (_, request) -> sessions.openBackup(getReplica(request), request));
+        OPEN_BACKUP, (_, request) -> sessions.openBackup(getReplica(request).getReplica(), getReplica(request).getControl(), request));
     server.registerProcedure(
-        OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request), request));
+        OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request).getReplica(), request));
     server.registerProcedure(
         GET_UNLISTED_SITES,
         (_, _) ->
@@ -165,12 +165,12 @@ public final class CopyOperations {
         directory.isReachable(nodeId));
   }
 
-  private Replica getReplica(CopyRequest request) {
+  private LocalNode.HostedReplica getReplica(CopyRequest request) {
     LocalNode.HostedReplica hosted = node.getReplicas().get(request.partition());
     if (hosted == null) {
       throw new IllegalStateException("it has no replica of partition=" + request.partition());
     }
-    return hosted.getReplica();
+    return hosted;
   }
 
   private <A, R> CompletableFuture<R> callNode(Procedure<A, R> procedure, A argument, int nodeId) {

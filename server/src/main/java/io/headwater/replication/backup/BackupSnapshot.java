@@ -1,5 +1,10 @@
 package io.headwater.replication.backup;
 
+import io.headwater.replication.state.SiteDirective;
+import io.headwater.replication.state.ReplicationContext;
+import java.util.function.ToLongFunction;
+import java.util.Comparator;
+import java.util.List;
 import io.headwater.partition.Replica;
 import io.headwater.partition.ReplicaExport;
 import io.headwater.partition.log.PartitionRole;
@@ -25,14 +30,18 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
    * Opens a snapshot that has every write that the site has shown. {@code replica} may be a
    * follower. Thread-safe.
    */
-  public static CompletableFuture<BackupSnapshot> openSnapshot(Replica replica) {
+  public static CompletableFuture<BackupSnapshot> openSnapshot(Replica replica, ReplicationContext site) {
     long startMillis = replica.getContext().clock().getWallTimeMillis();
-    return ReplicaExport.openExport(replica)
-        .thenApply(export -> describeExport(export, startMillis, replica.isWithheld()));
+    SiteDirective directive = site.directive().get();
+ToLongFunction<ReplicationState> sourceTime = hasLease(site, directive) ? _ -> startMillis : state -> computeMajorityTime(state, directive);
+return ReplicaExport.openExport(replica)
+        .thenApply(export -> describeExport(export, sourceTime, replica.isWithheld()));
   }
 
-  private static BackupSnapshot describeExport(
-      ReplicaExport export, long startMillis, boolean withheld) {
+  private static boolean hasLease(ReplicationContext site, SiteDirective directive) { return site.writeLease().permitsWrites(directive); }
+
+private static BackupSnapshot describeExport(
+      ReplicaExport export, ToLongFunction<ReplicationState> sourceTime, boolean withheld) {
     PartitionState partition = export.state();
     ReplicationState state = ReplicationStateReader.decodeState(export.replicationState());
     String refusal =
@@ -50,7 +59,7 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
             Version.max(state.getInheritedHorizon(), partition.purgedThrough()),
             export.tree().hash(),
             export.tree().keyCount(),
-            partition.role() == PartitionRole.SOURCE ? startMillis : computeSinkTime(state),
+            partition.role() == PartitionRole.SOURCE ? sourceTime.applyAsLong(state) : computeSinkTime(state),
             Map.of()),
         export.exporter());
   }
@@ -73,6 +82,20 @@ public record BackupSnapshot(BackupDescriptor descriptor, Exporter exporter) {
   }
 
   /**
+ * A source without a lease may have a successor. That has written nothing before the last time
+ * that a majority of the members has confirmed to this source, or else before this source's fork.
+ */
+private static long computeMajorityTime(ReplicationState state, SiteDirective directive) {
+List<Long> sinkTimesMillis = directive.remoteSites().stream()
+.filter(SiteDirective.RemoteSite::member)
+.map(site -> state.source.sinks.get(site.name()))
+.map(sink -> sink == null || sink.learner ? 0 : sink.completeThroughMillis)
+.sorted(Comparator.reverseOrder()).toList();
+long majorityMillis = sinkTimesMillis.isEmpty() ? 0 : sinkTimesMillis.get((sinkTimesMillis.size() - 1) / 2);
+return state.history.periods().stream().filter(period -> state.takeover.ownEpochs.indexOf(period.epoch()) == 0).mapToLong(SourcePeriod::startMillis).reduce(majorityMillis, Math::max);
+}
+
+/**
    * Until the first mark of the head's epoch, the stored time is on an earlier source's clock, and
    * proves no write of the head.
    */

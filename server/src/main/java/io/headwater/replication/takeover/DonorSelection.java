@@ -1,5 +1,7 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.replication.state.SiteDirective;
+import java.util.Arrays;
 import io.headwater.record.Epochs;
 import io.headwater.record.SlotGroups;
 import io.headwater.replication.protocol.History;
@@ -46,7 +48,7 @@ public final class DonorSelection {
       implements Result {
     /** Returns whether {@link PromotionRequest#forced} overrides it. */
     public boolean needsForce() {
-      return cause == Cause.MEMBERS_MISSING || cause == Cause.SINK_CONTRADICTED;
+      return cause == Cause.MEMBERS_MISSING || cause == Cause.SINK_CONTRADICTED || cause == Cause.UNCONFIRMED_WRITES;
     }
   }
 
@@ -64,7 +66,10 @@ public final class DonorSelection {
      * The most advanced state lacks what an answering sink has shown, and no earlier fork has
      * decided that.
      */
-    SINK_CONTRADICTED
+    SINK_CONTRADICTED,
+
+/** The candidate holds writes of synchronous keys that a missing successor has dropped. */
+UNCONFIRMED_WRITES
   }
 
   private final PromotionRequest request;
@@ -130,7 +135,8 @@ public final class DonorSelection {
     if (refusal == null && !request.forced()) {
       refusal = findContradictedSink(forks);
     }
-    return refusal != null ? refusal : new Choice(history, forks, listCopies(donors, forks));
+    if (refusal == null && !request.forced()) { refusal = findDroppedWrites(forks); }
+return refusal != null ? refusal : new Choice(history, forks, listCopies(donors, forks));
   }
 
   /** Returns the site with the highest position, and the candidate if it has that too. */
@@ -267,7 +273,22 @@ public final class DonorSelection {
     return null;
   }
 
-  private List<Copy> listCopies(SlotGroupMap<String> donors, SlotGroupMap<HistoryPosition> forks) {
+  /**
+ * Of two sites, a promoted one shows its synchronous keys without a sink. The other must not then
+ * continue its own unconfirmed writes.
+ */
+private @Nullable Refusal findDroppedWrites(SlotGroupMap<HistoryPosition> forks) {
+long forkEpoch = Arrays.stream(SlotGroups.listGroups(own.unconfirmedGroups())).mapToLong(slotGroup -> forks.getValue(slotGroup).getEpoch()).min().orElse(Long.MAX_VALUE);
+return request.knownEpochs().stream()
+.filter(known -> request.members().size() == 2 && known.epoch() > forkEpoch)
+.map(SiteDirective.KnownEpoch::sourceSite)
+.filter(site -> request.members().contains(site) && !site.equals(request.candidateSite()) && !isVoter(site))
+.findFirst()
+.map(site -> new Refusal(Cause.UNCONFIRMED_WRITES, null, "%s holds unconfirmed writes of synchronous keys, which %s may have shown as not having happened".formatted(request.candidateSite(), site)))
+.orElse(null);
+}
+
+private List<Copy> listCopies(SlotGroupMap<String> donors, SlotGroupMap<HistoryPosition> forks) {
     Map<Map.Entry<String, HistoryPosition>, Long> masks = new LinkedHashMap<>();
     SlotGroupMap.listSlotGroups()
         .filter(slotGroup -> !donors.getValue(slotGroup).equals(request.candidateSite()))

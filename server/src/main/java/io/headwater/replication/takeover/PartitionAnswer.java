@@ -1,5 +1,7 @@
 package io.headwater.replication.takeover;
 
+import io.headwater.transport.ClusterVersionRange;
+import io.headwater.record.SlotGroups;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -25,6 +27,7 @@ import java.util.List;
  * @param completeThrough its groups have every write of that epoch acknowledged before this time
  * @param sourceClockLeadMillis see {@code SinkState}
  * @param formerSinks see {@code TakeoverState}
+ * @param unconfirmedGroups see {@code SynchronousState}. It is encoded only if it is not empty, and is empty below cluster version 2.
  */
 @JsonSerialize(converter = PartitionAnswer.Encoder.class)
 @JsonDeserialize(converter = PartitionAnswer.Decoder.class)
@@ -36,7 +39,7 @@ public record PartitionAnswer(
     SlotGroupMap<Group> groups,
     SourceTime completeThrough,
     long sourceClockLeadMillis,
-    List<SinkProgress> formerSinks) {
+    List<SinkProgress> formerSinks, long unconfirmedGroups) {
   /**
    * One slot group.
    *
@@ -81,7 +84,7 @@ public record PartitionAnswer(
                 durable.clockId)
             : durable.sink.sourceTime,
         source ? 0 : durable.sink.sourceClockLeadMillis,
-        durable.takeover.formerSinks);
+        durable.takeover.formerSinks, context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5 ? durable.synchronous.unconfirmedGroups() : SlotGroups.NONE);
   }
 
   public HistoryPosition getPosition(int slotGroup) {
@@ -99,7 +102,8 @@ public record PartitionAnswer(
       writer
           .writeVarint(answer.sourceClockLeadMillis)
           .writeList(answer.formerSinks, SinkProgress::writeTo);
-      return writer.toByteArray();
+      if (answer.unconfirmedGroups != SlotGroups.NONE) { writer.writeLong(answer.unconfirmedGroups); }
+return writer.toByteArray();
     }
   }
 
@@ -116,7 +120,7 @@ public record PartitionAnswer(
           SlotGroupMap.readFrom(reader, Group::readFrom),
           SourceTime.readFrom(reader),
           reader.readVarint(),
-          reader.readList(SinkProgress::readFrom));
+          reader.readList(SinkProgress::readFrom), reader.getRemaining() > 0 ? reader.readLong() : SlotGroups.NONE);
     }
   }
 }

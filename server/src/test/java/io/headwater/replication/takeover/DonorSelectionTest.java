@@ -275,7 +275,7 @@ class DonorSelectionTest {
             SlotGroupMap.createUniform(createShownGroup(HistoryPosition.ZERO)));
     PartitionAnswer sink = createSink(root, createPosition(1, 10));
     var quarantined =
-        new PartitionAnswer(EPOCH, false, 3, root, sink.groups(), SourceTime.UNKNOWN, 0, List.of());
+        new PartitionAnswer(EPOCH, false, 3, root, sink.groups(), SourceTime.UNKNOWN, 0, List.of(), 0);
 
     assertThat(findRefusal(createRequest("b", THREE_SITES, true), Map.of("b", empty)))
         .returns(Cause.NO_DATA, Refusal::cause);
@@ -299,7 +299,7 @@ class DonorSelectionTest {
             createSink(root, createPosition(1, 10)).groups(),
             time,
             7,
-            List.of(new SinkProgress("c", 4, time)));
+            List.of(new SinkProgress("c", 4, time)), 0b101);
 
     assertThat(Json.decodeValue(Json.encodeValue(answer), PartitionAnswer.class)).isEqualTo(answer);
   }
@@ -339,6 +339,6 @@ class DonorSelectionTest {
   private static PartitionAnswer createAnswer(
       History history, boolean learner, SlotGroupMap<Group> groups) {
     return new PartitionAnswer(
-        EPOCH, learner, 0, history, groups, SourceTime.UNKNOWN, 0, List.of());
+        EPOCH, learner, 0, history, groups, SourceTime.UNKNOWN, 0, List.of(), 0);
   }
 }

@@ -340,7 +340,33 @@ final class AutomaticFailoverTest {
     new SimulationRun(SimulationRun.FIRST_FAILOVER_SEED + index, false).runSimulation();
   }
 
-  private void startSites(int nodeCount, int siteCount) {
+  @Test void backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact() {
+startSites(3, 3);
+sites.runForSeconds(10);
+long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
+sites.isolateSite(sites.siteA);
+sites.waitUntil(() -> isAcceptingWrites(sites.siteB));
+sites.writeKey(sites.siteB, sites.getKey(0));
+sites.siteA.nodes.forEach(SiteNode::losePower);
+sites.siteA.nodes.forEach(SiteNode::startProcess);
+sites.readKey(sites.siteA, sites.getKey(0));
+sites.runForSeconds(5);
+
+assertThat(sites.createBackup(sites.siteA).partitions()).allSatisfy(partition -> assertThat(partition.descriptor().completeThroughMillis()).isLessThanOrEqualTo(contactMillis));
+}
+
+@Test void backupOfASourceWithoutALeaseKeepsTheTimeThatASinkHasConfirmed() {
+startSites(1, 3);
+sites.isolateSite(sites.siteC);
+sites.runForSeconds(10);
+long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
+sites.isolateAllSites();
+sites.runForSeconds(10);
+
+assertThat(sites.createBackup(sites.siteA).partitions()).allSatisfy(partition -> assertThat(partition.descriptor().completeThroughMillis()).isBetween(contactMillis - 2000, contactMillis));
+}
+
+private void startSites(int nodeCount, int siteCount) {
     sites =
         new ScriptedSites(
             1, RunParameters.createDefault(nodeCount, 2, 12).withSiteCount(siteCount));

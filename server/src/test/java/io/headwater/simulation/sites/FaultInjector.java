@@ -159,6 +159,7 @@ final class FaultInjector {
         faults.add(fault);
       }
     }
+faults.add(Fault.BACKUP);
     return faults;
   }
 

@@ -61,8 +61,7 @@ final class RemountedDiskTest {
   @Test
   void givesNoBackup() {
     var snapshot =
-        BackupSnapshot.openSnapshot(
-            sites.siteC.nodes.getFirst().core.findPartition(0).getReplica());
+        sites.siteC.nodes.getFirst().core.findPartition(0).openBackupSnapshot();
     sites.waitUntil(snapshot::isDone);
 
     assertThat(snapshot.exceptionNow()).hasMessageContaining("former disks");

@@ -268,7 +268,25 @@ final class RemovedRuleTest {
             "removedSourceDoesNotAdmitAnEmptiedSinkThatHasServedALaterEpoch");
   }
 
-  private static void returnFalse(CodeBuilder code) {
+  @Test
+void catchesAReadOfAnUnconfirmedFork() throws ReflectiveOperationException {
+new MethodReplacingLoader("replication.synchronous.PendingWrites", "recordFork", CodeBuilder::return_)
+.assertCaught(SynchronousWritesSurvive.class, SynchronousKeysTest.class, "newSourceShowsAKeyOnlyOnceASinkHasItsFork");
+}
+
+@Test
+void catchesAFormerSourceThatContinuesDroppedWrites() throws ReflectiveOperationException {
+new MethodReplacingLoader(SELECTION, "findDroppedWrites", RemovedRuleTest::returnNull)
+.assertCaught(SynchronousWritesSurvive.class, SynchronousKeysTest.class, "formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped");
+}
+
+@Test
+void catchesABackupThatIgnoresTheLease() throws ReflectiveOperationException {
+new MethodReplacingLoader("replication.backup.BackupSnapshot", "hasLease", RemovedRuleTest::returnTrue)
+.assertCaught(Backups.class, AutomaticFailoverTest.class, "backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact");
+}
+
+private static void returnFalse(CodeBuilder code) {
     code.iconst_0().ireturn();
   }
 
