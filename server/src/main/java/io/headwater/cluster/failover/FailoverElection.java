@@ -1,5 +1,6 @@
 package io.headwater.cluster.failover;
 
+import io.headwater.cluster.status.WriteFaults;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
@@ -28,8 +29,9 @@ final class FailoverElection {
    *
    * @param failoverDue whether the site is a voter that agrees to a failover
    * @param silenceMillis see {@link LeaseVoter#getSilenceMillis}
+ * @param hasWriteFault see {@link WriteFaults}. Release 0.4.0 omits and ignores it.
    */
-  record Ballot(long epoch, boolean failoverDue, long silenceMillis, long lagMillis) {}
+  record Ballot(long epoch, boolean failoverDue, long silenceMillis, long lagMillis, boolean hasWriteFault) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverElection.class);
 
@@ -109,7 +111,7 @@ final class FailoverElection {
     SiteMetadata document = context.getDocument();
     if (!document.isFailoverDue() || !document.voterState().voter()) {
       return CompletableFuture.completedFuture(
-          new Ballot(document.epochs().getLastActiveEpoch(), false, 0, 0));
+          new Ballot(document.epochs().getLastActiveEpoch(), false, 0, 0, false));
     }
     long silenceMillis = voter.getSilenceMillis(document.epochs().getLastActiveEpoch());
     return context
@@ -127,8 +129,7 @@ final class FailoverElection {
               return new Ballot(
                   document.epochs().getLastActiveEpoch(),
                   context.control().hasPassed(backlogExpiryNanos),
-                  silenceMillis,
-                  lagMillis);
+                  silenceMillis, lagMillis, WriteFaults.findFault(document, status) != null);
             });
   }
 
@@ -182,6 +183,7 @@ final class FailoverElection {
   }
 
   private boolean precedesLocalSite(String site, Ballot ballot, Ballot own) {
+if (ballot.hasWriteFault != own.hasWriteFault) { return own.hasWriteFault; }
     return Math.abs(ballot.lagMillis - own.lagMillis) > LAG_TOLERANCE_MILLIS
         ? ballot.lagMillis < own.lagMillis
         : site.compareTo(context.getSiteName()) < 0;

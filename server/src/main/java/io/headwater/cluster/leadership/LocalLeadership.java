@@ -346,14 +346,11 @@ public final class LocalLeadership {
         || (linkFailoverNanos != null && context.hasPassed(linkFailoverNanos));
   }
 
-  /** A source needs a link to each sink, and a sink only one to its source. */
+  /** A source needs a link to each sink. A sink needs one to its source, or else to the other sites. */
   private List<String> listDisconnectedSites() {
     String sourceSite = metadata.getDocument().sourceSite();
-    return node.getLinks().stream()
-        .filter(link -> !link.connected())
-        .map(SiteStatus.Link::site)
-        .filter(site -> site.equals(sourceSite) || sourceSite.equals(context.getSiteName()))
-        .toList();
+    List<String> sites = node.getLinks().stream().filter(link -> !link.connected()).map(SiteStatus.Link::site).toList();
+return sites.contains(sourceSite) || sourceSite.equals(context.getSiteName()) ? sites : List.of();
   }
 
   private void updateLinkFailoverTimes() {

@@ -1,5 +1,7 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.cluster.model.SiteStatus;
+import io.headwater.cluster.status.WriteFaults;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -183,7 +185,7 @@ public final class SwitchoverCoordinator {
   }
 
   private Reply awaitPromiseInBackground(DrainedEpoch drained) {
-    var _ = awaitPromise(drained.drain());
+    var _ = awaitPromise(drained.drain(), () -> false);
     return new Reply(DrainResult.DRAINED, drained.epoch(), drained.drain().drainId(), null);
   }
 
@@ -202,8 +204,7 @@ public final class SwitchoverCoordinator {
                 START_CANDIDACY,
                 new Handover(candidacy, plan.quorum().getIncarnation()),
                 PROMISE_TIMEOUT);
-    return awaitPromise(drained.drain())
-        .thenApply(
+    return awaitPromise(drained.drain(), () -> !refusal.getNow(Optional.empty()).orElse("").isEmpty()) .thenApply(
             document -> {
               if (document.sourceSite().equals(target)) {
                 return document.epoch();
@@ -223,7 +224,9 @@ public final class SwitchoverCoordinator {
 
   /** At the target of a switchover, stores its candidacy. */
   private CompletableFuture<String> startCandidacy(Handover handover) {
-    Candidacy received = handover.candidacy();
+    SiteStatus status = collector.getLastStatus();
+String fault = status == null ? null : WriteFaults.findFault(sites.getDocument(), status);
+Candidacy received = handover.candidacy();
     long epoch = received.getEpoch();
     var candidacy =
         new Candidacy(
@@ -240,7 +243,8 @@ public final class SwitchoverCoordinator {
               if (current.epochs().hasCandidacy(epoch) || current.epoch() == epoch) {
                 return current;
               }
-              if (current.siteId() != handover.incarnation()
+              if (fault != null) { throw new OperationException(REFUSED, fault); }
+if (current.siteId() != handover.incarnation()
                   || current.epoch() != candidacy.baseEpoch()
                   || current.epochs().candidacy() != null) {
                 throw new OperationException(REFUSED, "its state has changed since the probe");
@@ -256,11 +260,11 @@ public final class SwitchoverCoordinator {
   }
 
   /** Returns a document without {@code drain}. The site promises nothing for that drain later. */
-  private CompletableFuture<SiteMetadata> awaitPromise(Drain drain) {
+  private CompletableFuture<SiteMetadata> awaitPromise(Drain drain, BooleanSupplier isRefused) {
     return context
         .pollUntil(
             () -> CompletableFuture.completedFuture(sites.group().getDocument()),
-            document -> !document.hasDrain(drain.drainId()),
+            document -> !document.hasDrain(drain.drainId()) || isRefused.getAsBoolean(),
             context.computeDeadline(PROMISE_TIMEOUT))
         .thenCompose(_ -> endDrain(drain));
   }

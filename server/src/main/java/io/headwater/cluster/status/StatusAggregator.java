@@ -1,5 +1,6 @@
 package io.headwater.cluster.status;
 
+import io.headwater.cluster.model.FailoverState;
 import io.headwater.cluster.model.Outage;
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.SiteMetadata;
@@ -43,6 +44,7 @@ public final class StatusAggregator {
    * @param requestNanos the time at which it asked
    * @param lagReports what the other sites have reported
    * @param lacksLease whether that node needs a lease to admit writes, and has none
+ * @param automaticConfigured whether that node's configuration has automatic failover
    */
   record Answers(
       String nodeName,
@@ -50,7 +52,7 @@ public final class StatusAggregator {
       SortedMap<Integer, Sample> samples,
       List<SiteStatus.Node> nodes,
       LagReports.Received lagReports,
-      boolean lacksLease) {}
+      boolean lacksLease, boolean automaticConfigured) {}
 
   /** A fullsync that has repaired every partition may still wait for the site's admission. */
   private static final double MAX_UNFINISHED_PROGRESS = 0.9999;
@@ -68,6 +70,7 @@ public final class StatusAggregator {
   private final long requestNanos;
   private final long nowMillis;
   private final boolean lacksLease;
+private final boolean automaticConfigured;
 
   /** The highest epoch that the directive or a partition names. */
   private final long epoch;
@@ -81,6 +84,7 @@ public final class StatusAggregator {
       long nowMillis) {
     this.siteName = siteName;
     this.lacksLease = answers.lacksLease();
+this.automaticConfigured = answers.automaticConfigured();
     this.document = document;
     this.directive = document.toDirective();
     this.partitionCount = document.placement().replicas().size();
@@ -187,10 +191,16 @@ public final class StatusAggregator {
             .anyMatch(
                 sample ->
                     sample.fresh() && sample.status().loadingCause() == LoadingCause.BEHIND_SINK);
-    return behindSink && document.epochs().isSource()
-        ? new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE)
-        : document.findWaitCause();
-  }
+    if (behindSink && document.epochs().isSource()) { return new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE); }
+WaitCause cause = document.findWaitCause();
+return cause != null ? cause : findInactiveFailover();
+}
+
+private @Nullable WaitCause findInactiveFailover() {
+boolean sourceSilent = !samples.isEmpty() && samples.values().stream().map(sample -> sample.status().upstream()).allMatch(upstream -> upstream != null && upstream.state() == State.DISCONNECTED);
+return sourceSilent && automaticConfigured && document.voterState().voter() && document.membership().failover().mode() != FailoverState.Mode.AUTOMATIC
+? new WaitCause("the source %s is silent, but this site does not take over, because that source has not activated automatic failover. If it is lost, run `promote`".formatted(document.sourceSite()), null) : null;
+}
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
     return counts.reduce(UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts);
@@ -223,7 +233,7 @@ public final class StatusAggregator {
           }
         });
     return promotions.size() == partitionCount && epoch == document.epoch()
-        ? PromotionReport.combinePartitions(document.epochs(), promotions).withoutDetail()
+        ? PromotionReport.combinePartitions(document.epochs(), promotions).includeSilentMembers(document, samples.values().stream().map(Sample::status).toList()).withoutDetail()
         : null;
   }
 

@@ -239,7 +239,7 @@ public final class StatusCollector {
                     samples,
                     nodes,
                     received,
-                    !writeLease.permitsWrites(metadata.getDirective())),
+                    !writeLease.permitsWrites(metadata.getDirective()), context.config().replication().failover().automatic()),
                 forecaster,
                 catchUps,
                 context.clock().getWallTimeMillis())

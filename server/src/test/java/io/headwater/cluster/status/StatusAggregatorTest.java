@@ -92,7 +92,7 @@ class StatusAggregatorTest {
                     byPartition,
                     List.of(),
                     LagReports.Received.NONE,
-                    /* lacksLease= */ false),
+                    /* lacksLease= */ false, /* automaticConfigured= */ false),
                 new LagForecaster(),
                 catchUps,
                 NOW_MILLIS)

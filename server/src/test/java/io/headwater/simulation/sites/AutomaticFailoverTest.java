@@ -366,6 +366,57 @@ sites.runForSeconds(10);
 assertThat(sites.createBackup(sites.siteA).partitions()).allSatisfy(partition -> assertThat(partition.descriptor().completeThroughMillis()).isBetween(contactMillis - 2000, contactMillis));
 }
 
+@Test void sinkTakesOverAlthoughThePreferredCoordinatorOfEachSinkHasNoLinks() {
+startSites(3, 3);
+sites.runForSeconds(5);
+for (Site sink : List.of(sites.siteB, sites.siteC)) {
+List<String> hosts = List.of(sites.findLeader(sink).name);
+sites.deployment.getOtherSites(sink).forEach(other -> sites.deployment.network.partition(hosts, other.getHostNames()));
+}
+sites.runForSeconds(15);
+
+sites.siteA.nodes.forEach(SiteNode::losePower);
+
+assertThat(sites.deployment.tryRunUntil(() -> sites.siteB.lastWriteNanos >= 0 || sites.siteC.lastWriteNanos >= 0, Duration.ofSeconds(15))).isTrue();
+}
+
+@Test void sinkWithAFullDiskIsTheLastChoice() {
+startSites(1, 3);
+sites.siteB.nodes.getFirst().disk.setFreeBytes(1);
+sites.runForSeconds(3);
+
+assertThat(sites.requireRefusal(sites.deployment.operator.switchSource(sites.siteA, sites.siteB))).contains("site-b-0 has a full disk");
+sites.siteA.nodes.forEach(SiteNode::losePower);
+
+sites.waitUntil(() -> sites.siteC.lastWriteNanos >= 0);
+}
+
+@Test void sourceThatIsLostJustAfterItsCreationIsReplaced() {
+startSitesUntilAdmission();
+sites.runForSeconds(2);
+
+sites.siteA.nodes.forEach(SiteNode::losePower);
+
+sites.waitUntil(() -> isAcceptingWrites(sites.siteB) || isAcceptingWrites(sites.siteC));
+}
+
+@Test void sinkExplainsThatItsSourceWasLostBeforeItHadActivatedTheMode() {
+startSitesUntilAdmission();
+sites.waitUntil(() -> sites.siteB.document.voterState().voter());
+
+sites.siteA.nodes.forEach(SiteNode::losePower);
+sites.runForSeconds(20);
+
+assertThat(sites.getStatus(sites.siteB).waiting().cause()).contains("has not activated automatic failover");
+}
+
+private void startSitesUntilAdmission() {
+sites = new ScriptedSites(1, RunParameters.createDefault(1, 2, 12));
+sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
+sites.deployment.startNodes();
+sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
+}
+
 private void startSites(int nodeCount, int siteCount) {
     sites =
         new ScriptedSites(
