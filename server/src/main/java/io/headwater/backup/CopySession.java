@@ -1,6 +1,5 @@
 package io.headwater.backup;
 
-import java.util.function.Supplier;
 import io.headwater.partition.Replica;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.runtime.Clock;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,8 @@ final class CopySession {
     this.permittedDirectory = permittedDirectory;
   }
 
-  OpenedCopy openBackup(Supplier<CompletableFuture<BackupSnapshot>> opener) throws ExecutionException, InterruptedException {
+  OpenedCopy openBackup(Supplier<CompletableFuture<BackupSnapshot>> opener)
+      throws ExecutionException, InterruptedException {
     PartitionFiles files = findFiles(AccessMode.WRITE);
     BackupSnapshot snapshot = awaitSnapshot(opener.get());
     exporter = snapshot.exporter();
@@ -117,7 +118,8 @@ final class CopySession {
     }
   }
 
-  private BackupSnapshot awaitSnapshot(CompletableFuture<BackupSnapshot> snapshot) throws ExecutionException, InterruptedException {
+  private BackupSnapshot awaitSnapshot(CompletableFuture<BackupSnapshot> snapshot)
+      throws ExecutionException, InterruptedException {
     try {
       return snapshot.get(SNAPSHOT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (TimeoutException e) {

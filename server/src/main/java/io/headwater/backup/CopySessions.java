@@ -1,7 +1,7 @@
 package io.headwater.backup;
 
-import io.headwater.replication.ReplicationControl;
 import io.headwater.partition.Replica;
+import io.headwater.replication.ReplicationControl;
 import io.headwater.runtime.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,8 +56,12 @@ public final class CopySessions {
     this.permittedDirectory = permittedDirectory;
   }
 
-  public CompletableFuture<OpenedCopy> openBackup(Replica replica, ReplicationControl control, CopyRequest request) {
-    return submitTask(addSession(replica, request), session -> session.openBackup(control::openBackupSnapshot), OpenedCopy::finished);
+  public CompletableFuture<OpenedCopy> openBackup(
+      Replica replica, ReplicationControl control, CopyRequest request) {
+    return submitTask(
+        addSession(replica, request),
+        session -> session.openBackup(control::openBackupSnapshot),
+        OpenedCopy::finished);
   }
 
   public CompletableFuture<OpenedCopy> openRestore(Replica replica, CopyRequest request) {

@@ -47,6 +47,11 @@ final class LostWriteRequests {
   private @Nullable SessionScope localScope;
 
   private boolean preparing;
+
+  /** The promise at the last tick, and when this leader has first seen it. */
+  private long observedEpoch;
+
+  private long promiseNanos;
   private boolean mayHaveCollectionParts = true;
 
   /** The last apply or discard. Only one runs at a time. */
@@ -59,10 +64,16 @@ final class LostWriteRequests {
     this.synchronousWrites = synchronousWrites;
     this.currentSession = currentSession;
     this.context = context;
+    observedEpoch = context.state().epoch;
+    promiseNanos = context.getNanoTime() - SinkTracker.SILENCE_TIMEOUT.toNanos();
     this.incidents = context.state().incidents;
   }
 
   void runTick() {
+    if (observedEpoch != context.state().epoch) {
+      observedEpoch = context.state().epoch;
+      promiseNanos = context.getNanoTime();
+    }
     prepareTable();
     LostWriteExporter.finishExport(context);
     resumeRestore();
@@ -271,9 +282,12 @@ final class LostWriteRequests {
     }
   }
 
+  /** A new epoch can arrive before this node has connected to its source. */
   private boolean isSourceReachable() {
     String sourceSite = context.state().sourceSite;
     return context.isSourceSite()
+        || observedEpoch != context.state().epoch
+        || !context.hasElapsed(SinkTracker.SILENCE_TIMEOUT, promiseNanos)
         || (context.getDirective().findRemoteSite(sourceSite) != null
             && context.site().links().apply(sourceSite).isConnected());
   }

@@ -445,7 +445,10 @@ final class PartitionReplicator implements LeaderListener {
         role instanceof CandidateRole candidate ? candidate.findCompletePlan() : null;
     if (plan != null && context.getDirective().epoch() <= state.epoch) {
       changeRole(
-          () -> { EpochTransitions.forkEpoch(context, plan.request(), plan.answers(), plan.choice()); synchronousWrites.recordFork(); });
+          () -> {
+            EpochTransitions.forkEpoch(context, plan.request(), plan.answers(), plan.choice());
+            synchronousWrites.recordFork();
+          });
     } else if (role instanceof PendingRole pending && pending.isApplied() && !isUnsettledSource()) {
       role = createRole();
     }

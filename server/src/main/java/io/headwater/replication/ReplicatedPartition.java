@@ -1,11 +1,11 @@
 package io.headwater.replication;
 
-import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.scheduling.ReplicaContext;
 import io.headwater.raft.Membership;
 import io.headwater.record.Key;
+import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedPartition implements ReplicationControl {
   private final Replica replica;
-private final ReplicationContext replicationContext;
+  private final ReplicationContext replicationContext;
   private final SynchronousGate gate;
   private final HeapBudget.Account packetMemory;
   private volatile @Nullable PartitionReplicator replicator;
@@ -48,7 +48,7 @@ private final ReplicationContext replicationContext;
       ReplicaContext replicaContext,
       ReplicationContext replicationContext) {
     this.replicationContext = replicationContext;
-packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
+    packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
     long startMillis = replicaContext.clock().getWallTimeMillis();
     replica =
         new Replica(
@@ -97,9 +97,11 @@ packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
   }
 
   @Override
-public CompletableFuture<BackupSnapshot> openBackupSnapshot() { return BackupSnapshot.openSnapshot(replica, replicationContext); }
+  public CompletableFuture<BackupSnapshot> openBackupSnapshot() {
+    return BackupSnapshot.openSnapshot(replica, replicationContext);
+  }
 
-/** Returns null unless this replica leads. */
+  /** Returns null unless this replica leads. */
   public @Nullable LeaderView findLeaderView() {
     PartitionReplicator leading = replicator;
     return leading == null ? null : leading.getView();

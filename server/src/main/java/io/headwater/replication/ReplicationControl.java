@@ -110,8 +110,8 @@ public interface ReplicationControl {
 
   CompletableFuture<KeyVersion> getKeyVersion(byte[] key);
 
-/** See {@link BackupSnapshot#openSnapshot}. A follower serves this request too. */
-CompletableFuture<BackupSnapshot> openBackupSnapshot();
+  /** See {@link BackupSnapshot#openSnapshot}. A follower serves this request too. */
+  CompletableFuture<BackupSnapshot> openBackupSnapshot();
 
   /** Compares {@code sink} with the source at one stream position. Repairs nothing. */
   CompletableFuture<VerifyResult> verifySink(String sink);

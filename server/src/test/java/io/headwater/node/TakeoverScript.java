@@ -1,6 +1,5 @@
 package io.headwater.node;
 
-import io.headwater.replication.ReplicatedPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +19,7 @@ import io.headwater.partition.Replica;
 import io.headwater.partition.repair.PublishedView;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import io.headwater.replication.backup.BackupSnapshot;
+import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
@@ -182,13 +181,14 @@ final class TakeoverScript {
     int partitionCount = deployment.getCore(getNode(site)).getTopology().partitions().size();
     return new Backup(
         IntStream.range(0, partitionCount)
-            .mapToObj(partition -> createBackup(deployment.getCore(getNode(site)).findPartition(partition)))
+            .mapToObj(
+                partition ->
+                    createBackup(deployment.getCore(getNode(site)).findPartition(partition)))
             .toList());
   }
 
   private PartitionBackup createBackup(ReplicatedPartition partition) {
-    return PartitionBackup.readSnapshot(
-        deployment.awaitResult(partition.openBackupSnapshot()));
+    return PartitionBackup.readSnapshot(deployment.awaitResult(partition.openBackupSnapshot()));
   }
 
   /**

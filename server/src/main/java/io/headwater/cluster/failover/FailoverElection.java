@@ -1,6 +1,5 @@
 package io.headwater.cluster.failover;
 
-import io.headwater.cluster.status.WriteFaults;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
@@ -8,6 +7,7 @@ import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.sites.BackgroundStep;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
+import io.headwater.cluster.status.WriteFaults;
 import io.headwater.link.Bottleneck;
 import java.time.Duration;
 import java.util.Objects;
@@ -29,9 +29,10 @@ final class FailoverElection {
    *
    * @param failoverDue whether the site is a voter that agrees to a failover
    * @param silenceMillis see {@link LeaseVoter#getSilenceMillis}
- * @param hasWriteFault see {@link WriteFaults}. Release 0.4.0 omits and ignores it.
+   * @param hasWriteFault see {@link WriteFaults}. Release 0.4.0 omits and ignores it.
    */
-  record Ballot(long epoch, boolean failoverDue, long silenceMillis, long lagMillis, boolean hasWriteFault) {}
+  record Ballot(
+      long epoch, boolean failoverDue, long silenceMillis, long lagMillis, boolean hasWriteFault) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverElection.class);
 
@@ -129,7 +130,9 @@ final class FailoverElection {
               return new Ballot(
                   document.epochs().getLastActiveEpoch(),
                   context.control().hasPassed(backlogExpiryNanos),
-                  silenceMillis, lagMillis, WriteFaults.findFault(document, status) != null);
+                  silenceMillis,
+                  lagMillis,
+                  WriteFaults.findFault(document, status) != null);
             });
   }
 
@@ -183,7 +186,9 @@ final class FailoverElection {
   }
 
   private boolean precedesLocalSite(String site, Ballot ballot, Ballot own) {
-if (ballot.hasWriteFault != own.hasWriteFault) { return own.hasWriteFault; }
+    if (ballot.hasWriteFault != own.hasWriteFault) {
+      return own.hasWriteFault;
+    }
     return Math.abs(ballot.lagMillis - own.lagMillis) > LAG_TOLERANCE_MILLIS
         ? ballot.lagMillis < own.lagMillis
         : site.compareTo(context.getSiteName()) < 0;

@@ -174,7 +174,9 @@ final class LeaseVoter {
 
   private SiteMetadata applyRequest(SiteMetadata document, Request request) {
     LeaseVote vote = document.voterState().leaseVote();
-    if (vote == null) { return suspendUnknownVote(document); }
+    if (vote == null) {
+      return suspendUnknownVote(document);
+    }
     if (!request.answered || !request.site.equals(document.sourceSite())) {
       return document;
     }
@@ -185,21 +187,25 @@ final class LeaseVoter {
               Math.max(vote.epoch(), request.epoch),
               Math.max(vote.leaseMillis(), request.leaseMillis)));
     }
-    return hasLastGrantEnded(vote) || request.fence.releasesVote(vote) || isFirstVote(document, vote)
+    return hasLastGrantEnded(vote)
+            || request.fence.releasesVote(vote)
+            || isFirstVote(document, vote)
         ? document.withLeaseVote(
             LeaseVote.createGranted(request.site, request.epoch, request.leaseMillis))
         : document;
   }
 
   /**
- * Returns whether an unknown vote cannot have had another holder: the site was admitted in the
- * deployment's first epoch, which all members have confirmed as the highest.
- */
-private static boolean isFirstVote(SiteMetadata document, LeaseVote vote) {
-return vote.holder().isEmpty() && document.voterState().voter() && document.epoch() == document.epochs().rootEpoch();
-}
+   * Returns whether an unknown vote cannot have had another holder: the site was admitted in the
+   * deployment's first epoch, which all members have confirmed as the highest.
+   */
+  private static boolean isFirstVote(SiteMetadata document, LeaseVote vote) {
+    return vote.holder().isEmpty()
+        && document.voterState().voter()
+        && document.epoch() == document.epochs().rootEpoch();
+  }
 
-private boolean hasLastGrantEnded(LeaseVote vote) {
+  private boolean hasLastGrantEnded(LeaseVote vote) {
     return switch (vote.state()) {
       case GRANTED -> false;
       case SUSPENDED ->

@@ -346,11 +346,19 @@ public final class LocalLeadership {
         || (linkFailoverNanos != null && context.hasPassed(linkFailoverNanos));
   }
 
-  /** A source needs a link to each sink. A sink needs one to its source, or else to the other sites. */
+  /**
+   * A source needs a link to each sink. A sink needs one to its source, or else to the other sites.
+   */
   private List<String> listDisconnectedSites() {
     String sourceSite = metadata.getDocument().sourceSite();
-    List<String> sites = node.getLinks().stream().filter(link -> !link.connected()).map(SiteStatus.Link::site).toList();
-return sites.contains(sourceSite) || sourceSite.equals(context.getSiteName()) ? sites : List.of();
+    List<String> sites =
+        node.getLinks().stream()
+            .filter(link -> !link.connected())
+            .map(SiteStatus.Link::site)
+            .toList();
+    return sites.contains(sourceSite) || sourceSite.equals(context.getSiteName())
+        ? sites
+        : List.of();
   }
 
   private void updateLinkFailoverTimes() {

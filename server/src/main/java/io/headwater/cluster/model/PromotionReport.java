@@ -1,6 +1,5 @@
 package io.headwater.cluster.model;
 
-import java.util.function.BinaryOperator;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.Promotion;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     majority can still undo it
  * @param completeThrough the start of the previous source's window; null in a report that 0.1.0 has
  *     stored
- * @param lossWindow spans {@code windows}, except those of removed sites and earlier promotions; see also {@link #includeSilentMembers}
+ * @param lossWindow spans {@code windows}, except those of removed sites and earlier promotions;
+ *     see also {@link #includeSilentMembers}
  * @param windows one for each known epoch that the new history cuts short or omits
  * @param unansweredSites the members that may know further epochs, or may have forgotten them with
  *     their disks
@@ -208,29 +209,58 @@ public record PromotionReport(
   }
 
   /**
- * Returns this report with a loss window that stays open for each silent member of {@code
- * document} that has no window of its own. It may have been promoted by force since the time that
- * it has last confirmed, so the window starts no later than that time, if it is known.
- *
- * @param partitionStatuses those of the source
- */
-public PromotionReport includeSilentMembers(SiteMetadata document, Collection<ReplicationStatus> partitionStatuses) {
-List<String> silentSites = document.epochs().unansweredSites().stream()
-.filter(site -> { SiteMember current = document.membership().findSite(site.name());
-  return current != null && current.state() == SiteMember.State.MEMBER && current.incarnation() == site.incarnation(); })
-.map(SiteMember::name)
-.filter(site -> windows.stream().noneMatch(window -> !window.inherited() && window.source().equals(site)))
-.toList();
-if (silentSites.isEmpty()) { return this; }
-Instant start = partitionStatuses.stream().flatMap(status -> status.sinks().stream())
-.filter(sink -> silentSites.contains(sink.name()) && sink.progress().completeThroughMillis() != 0)
-.map(sink -> Instant.ofEpochMilli(sink.progress().completeThroughMillis()))
-.reduce(lossWindow.start(), BinaryOperator.minBy(Comparator.naturalOrder()));
-return new PromotionReport(epoch, previousSource, dryRun, refusal, drain, lossless, revocable, completeThrough,
-new LossWindow(start, lossWindow.end(), /* sourceFenced= */ false), windows, unansweredSites, unfencedRemovedSites, partitions);
-}
+   * Returns this report with a loss window that stays open for each silent member of {@code
+   * document} that has no window of its own. It may have been promoted by force since the time that
+   * it has last confirmed, so the window starts no later than that time, if it is known.
+   *
+   * @param partitionStatuses those of the source
+   */
+  public PromotionReport includeSilentMembers(
+      SiteMetadata document, Collection<ReplicationStatus> partitionStatuses) {
+    List<String> silentSites =
+        document.epochs().unansweredSites().stream()
+            .filter(
+                site -> {
+                  SiteMember current = document.membership().findSite(site.name());
+                  return current != null
+                      && current.state() == SiteMember.State.MEMBER
+                      && current.incarnation() == site.incarnation();
+                })
+            .map(SiteMember::name)
+            .filter(
+                site ->
+                    windows.stream()
+                        .noneMatch(window -> !window.inherited() && window.source().equals(site)))
+            .toList();
+    if (silentSites.isEmpty()) {
+      return this;
+    }
+    Instant start =
+        partitionStatuses.stream()
+            .flatMap(status -> status.sinks().stream())
+            .filter(
+                sink ->
+                    silentSites.contains(sink.name())
+                        && sink.progress().completeThroughMillis() != 0)
+            .map(sink -> Instant.ofEpochMilli(sink.progress().completeThroughMillis()))
+            .reduce(lossWindow.start(), BinaryOperator.minBy(Comparator.naturalOrder()));
+    return new PromotionReport(
+        epoch,
+        previousSource,
+        dryRun,
+        refusal,
+        drain,
+        lossless,
+        revocable,
+        completeThrough,
+        new LossWindow(start, lossWindow.end(), /* sourceFenced= */ false),
+        windows,
+        unansweredSites,
+        unfencedRemovedSites,
+        partitions);
+  }
 
-/** Returns whether no later contact with another site can change this report. */
+  /** Returns whether no later contact with another site can change this report. */
   public boolean isFinal() {
     return !revocable && (lossless || lossWindow.sourceFenced());
   }

@@ -17,7 +17,6 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,9 +81,13 @@ public final class CopyOperations {
 
   public void registerHandlers(CallServer server) {
     server.registerProcedure(
-        OPEN_BACKUP, (_, request) -> sessions.openBackup(getReplica(request).getReplica(), getReplica(request).getControl(), request));
+        OPEN_BACKUP,
+        (_, request) ->
+            sessions.openBackup(
+                getReplica(request).getReplica(), getReplica(request).getControl(), request));
     server.registerProcedure(
-        OPEN_RESTORE, (_, request) -> sessions.openRestore(getReplica(request).getReplica(), request));
+        OPEN_RESTORE,
+        (_, request) -> sessions.openRestore(getReplica(request).getReplica(), request));
     server.registerProcedure(
         GET_UNLISTED_SITES,
         (_, _) ->

@@ -326,11 +326,13 @@ final class PromotionCoordinator {
     return context
         .control()
         .pollUntil(
-            context.collector()::getTakeoverStatuses, results -> collectPromotions(results, epoch).size() == partitionCount,
+            context.collector()::getTakeoverStatuses,
+            results -> collectPromotions(results, epoch).size() == partitionCount,
             context.control().computeDeadline(WRITE_TIMEOUT))
         .thenCompose(
-            results -> { SortedMap<Integer, Promotion> promotions = collectPromotions(results, epoch);
-if (promotions.size() < partitionCount) {
+            results -> {
+              SortedMap<Integer, Promotion> promotions = collectPromotions(results, epoch);
+              if (promotions.size() < partitionCount) {
                 throw new OperationException(
                     UNAVAILABLE,
                     "%s is the source, but only %d of %d partitions accept writes after %d s; see `status`"
@@ -341,7 +343,12 @@ if (promotions.size() < partitionCount) {
                             WRITE_TIMEOUT.toSeconds()));
               }
               PromotionReport report =
-                  PromotionReport.combinePartitions(promoted.epochs(), promotions).includeSilentMembers(promoted, results.values().values().stream().map(TakeoverStatus::replication).toList());
+                  PromotionReport.combinePartitions(promoted.epochs(), promotions)
+                      .includeSilentMembers(
+                          promoted,
+                          results.values().values().stream()
+                              .map(TakeoverStatus::replication)
+                              .toList());
               return context
                   .metadata()
                   .updateDocument(

@@ -1,7 +1,5 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.cluster.model.SiteStatus;
-import io.headwater.cluster.status.WriteFaults;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -15,6 +13,7 @@ import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.RemovedSite;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteMetadata.Drain;
+import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.operations.SiteOperations.SwitchoverReport;
 import io.headwater.cluster.rpc.CallClient;
@@ -24,6 +23,7 @@ import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.status.StatusAggregator;
 import io.headwater.cluster.status.StatusCollector;
+import io.headwater.cluster.status.WriteFaults;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
@@ -204,7 +204,9 @@ public final class SwitchoverCoordinator {
                 START_CANDIDACY,
                 new Handover(candidacy, plan.quorum().getIncarnation()),
                 PROMISE_TIMEOUT);
-    return awaitPromise(drained.drain(), () -> !refusal.getNow(Optional.empty()).orElse("").isEmpty()) .thenApply(
+    return awaitPromise(
+            drained.drain(), () -> !refusal.getNow(Optional.empty()).orElse("").isEmpty())
+        .thenApply(
             document -> {
               if (document.sourceSite().equals(target)) {
                 return document.epoch();
@@ -225,8 +227,8 @@ public final class SwitchoverCoordinator {
   /** At the target of a switchover, stores its candidacy. */
   private CompletableFuture<String> startCandidacy(Handover handover) {
     SiteStatus status = collector.getLastStatus();
-String fault = status == null ? null : WriteFaults.findFault(sites.getDocument(), status);
-Candidacy received = handover.candidacy();
+    String fault = status == null ? null : WriteFaults.findFault(sites.getDocument(), status);
+    Candidacy received = handover.candidacy();
     long epoch = received.getEpoch();
     var candidacy =
         new Candidacy(
@@ -243,8 +245,10 @@ Candidacy received = handover.candidacy();
               if (current.epochs().hasCandidacy(epoch) || current.epoch() == epoch) {
                 return current;
               }
-              if (fault != null) { throw new OperationException(REFUSED, fault); }
-if (current.siteId() != handover.incarnation()
+              if (fault != null) {
+                throw new OperationException(REFUSED, fault);
+              }
+              if (current.siteId() != handover.incarnation()
                   || current.epoch() != candidacy.baseEpoch()
                   || current.epochs().candidacy() != null) {
                 throw new OperationException(REFUSED, "its state has changed since the probe");

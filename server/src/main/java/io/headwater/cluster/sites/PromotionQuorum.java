@@ -415,8 +415,10 @@ public final class PromotionQuorum {
           case SHOWN_DATA_LOST ->
               "run `promote --force --above-epoch N` at %s, which ignores the other sites' data"
                   .formatted(candidate);
-          case UNCONFIRMED_WRITES -> "bring that site back, or run `promote --force` at %s, after which they take effect".formatted(candidate);
-case MEMBERS_MISSING, SINK_CONTRADICTED ->
+          case UNCONFIRMED_WRITES ->
+              "bring that site back, or run `promote --force` at %s, after which they take effect"
+                  .formatted(candidate);
+          case MEMBERS_MISSING, SINK_CONTRADICTED ->
               "run `promote --force` at %s, after which those values become lost writes"
                   .formatted(candidate);
         };

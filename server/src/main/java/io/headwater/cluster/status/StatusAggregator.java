@@ -44,7 +44,7 @@ public final class StatusAggregator {
    * @param requestNanos the time at which it asked
    * @param lagReports what the other sites have reported
    * @param lacksLease whether that node needs a lease to admit writes, and has none
- * @param automaticConfigured whether that node's configuration has automatic failover
+   * @param automaticConfigured whether that node's configuration has automatic failover
    */
   record Answers(
       String nodeName,
@@ -52,7 +52,8 @@ public final class StatusAggregator {
       SortedMap<Integer, Sample> samples,
       List<SiteStatus.Node> nodes,
       LagReports.Received lagReports,
-      boolean lacksLease, boolean automaticConfigured) {}
+      boolean lacksLease,
+      boolean automaticConfigured) {}
 
   /** A fullsync that has repaired every partition may still wait for the site's admission. */
   private static final double MAX_UNFINISHED_PROGRESS = 0.9999;
@@ -70,7 +71,7 @@ public final class StatusAggregator {
   private final long requestNanos;
   private final long nowMillis;
   private final boolean lacksLease;
-private final boolean automaticConfigured;
+  private final boolean automaticConfigured;
 
   /** The highest epoch that the directive or a partition names. */
   private final long epoch;
@@ -84,7 +85,7 @@ private final boolean automaticConfigured;
       long nowMillis) {
     this.siteName = siteName;
     this.lacksLease = answers.lacksLease();
-this.automaticConfigured = answers.automaticConfigured();
+    this.automaticConfigured = answers.automaticConfigured();
     this.document = document;
     this.directive = document.toDirective();
     this.partitionCount = document.placement().replicas().size();
@@ -191,16 +192,29 @@ this.automaticConfigured = answers.automaticConfigured();
             .anyMatch(
                 sample ->
                     sample.fresh() && sample.status().loadingCause() == LoadingCause.BEHIND_SINK);
-    if (behindSink && document.epochs().isSource()) { return new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE); }
-WaitCause cause = document.findWaitCause();
-return cause != null ? cause : findInactiveFailover();
-}
+    if (behindSink && document.epochs().isSource()) {
+      return new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE);
+    }
+    WaitCause cause = document.findWaitCause();
+    return cause != null ? cause : findInactiveFailover();
+  }
 
-private @Nullable WaitCause findInactiveFailover() {
-boolean sourceSilent = !samples.isEmpty() && samples.values().stream().map(sample -> sample.status().upstream()).allMatch(upstream -> upstream != null && upstream.state() == State.DISCONNECTED);
-return sourceSilent && automaticConfigured && document.voterState().voter() && document.membership().failover().mode() != FailoverState.Mode.AUTOMATIC
-? new WaitCause("the source %s is silent, but this site does not take over, because that source has not activated automatic failover. If it is lost, run `promote`".formatted(document.sourceSite()), null) : null;
-}
+  private @Nullable WaitCause findInactiveFailover() {
+    boolean sourceSilent =
+        !samples.isEmpty()
+            && samples.values().stream()
+                .map(sample -> sample.status().upstream())
+                .allMatch(upstream -> upstream != null && upstream.state() == State.DISCONNECTED);
+    return sourceSilent
+            && automaticConfigured
+            && document.voterState().voter()
+            && document.membership().failover().mode() != FailoverState.Mode.AUTOMATIC
+        ? new WaitCause(
+            "the source %s is silent, but this site does not take over, because that source has not activated automatic failover. If it is lost, run `promote`"
+                .formatted(document.sourceSite()),
+            null)
+        : null;
+  }
 
   private static UnresolvedWrite.Counts sumCounts(Stream<UnresolvedWrite.Counts> counts) {
     return counts.reduce(UnresolvedWrite.Counts.ZERO, UnresolvedWrite.Counts::addCounts);
@@ -233,7 +247,9 @@ return sourceSilent && automaticConfigured && document.voterState().voter() && d
           }
         });
     return promotions.size() == partitionCount && epoch == document.epoch()
-        ? PromotionReport.combinePartitions(document.epochs(), promotions).includeSilentMembers(document, samples.values().stream().map(Sample::status).toList()).withoutDetail()
+        ? PromotionReport.combinePartitions(document.epochs(), promotions)
+            .includeSilentMembers(document, samples.values().stream().map(Sample::status).toList())
+            .withoutDetail()
         : null;
   }
 

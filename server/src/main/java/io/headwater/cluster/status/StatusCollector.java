@@ -239,7 +239,8 @@ public final class StatusCollector {
                     samples,
                     nodes,
                     received,
-                    !writeLease.permitsWrites(metadata.getDirective()), context.config().replication().failover().automatic()),
+                    !writeLease.permitsWrites(metadata.getDirective()),
+                    context.config().replication().failover().automatic()),
                 forecaster,
                 catchUps,
                 context.clock().getWallTimeMillis())

@@ -11,7 +11,8 @@ import io.headwater.record.Version;
  *
  * @param usedGroups the slot groups in which clients have tried to write such keys
  * @param unconfirmedGroups the slot groups with a write that too few sinks have confirmed
- * @param confirmedThrough every such write is after this position; see also {@link #isForkUnconfirmed}
+ * @param confirmedThrough every such write is after this position; see also {@link
+ *     #isForkUnconfirmed}
  */
 public record SynchronousState(long usedGroups, long unconfirmedGroups, Version confirmedThrough) {
   public static final SynchronousState UNUSED =
@@ -31,12 +32,14 @@ public record SynchronousState(long usedGroups, long unconfirmedGroups, Version 
   }
 
   /**
- * Returns whether the state with which this source has taken over is among the unconfirmed ones.
- * The next promotion could then continue the writes that its fork has dropped, of any key.
- */
-public boolean isForkUnconfirmed() { return unconfirmedGroups != SlotGroups.NONE && confirmedThrough.equals(Version.ZERO); }
+   * Returns whether the state with which this source has taken over is among the unconfirmed ones.
+   * The next promotion could then continue the writes that its fork has dropped, of any key.
+   */
+  public boolean isForkUnconfirmed() {
+    return unconfirmedGroups != SlotGroups.NONE && confirmedThrough.equals(Version.ZERO);
+  }
 
-/**
+  /**
    * Returns whether all writes of synchronous keys in {@code groups} through {@code version} are
    * confirmed.
    */

@@ -68,10 +68,11 @@ final class GuardedOperation implements Operation {
     if (SlotGroups.containsKey(snapshot.state().unconfirmedGroups(), key)) {
       Version confirmedThrough = snapshot.state().confirmedThrough();
       Version version = keyspace.getChangeToken(key);
-if (snapshot.state().isForkUnconfirmed()) {
-readGroups |= SlotGroups.createMask(key.getSlotGroup());
-readVersion = Version.max(readVersion, Version.max(version, confirmedThrough.getNext()));
-} else if (version.isAfter(confirmedThrough) && keyspace.hasChangedSince(key, confirmedThrough)) {
+      if (snapshot.state().isForkUnconfirmed()) {
+        readGroups |= SlotGroups.createMask(key.getSlotGroup());
+        readVersion = Version.max(readVersion, Version.max(version, confirmedThrough.getNext()));
+      } else if (version.isAfter(confirmedThrough)
+          && keyspace.hasChangedSince(key, confirmedThrough)) {
         readGroups |= SlotGroups.createMask(key.getSlotGroup());
         readVersion = Version.max(readVersion, version);
       }
@@ -91,7 +92,8 @@ readVersion = Version.max(readVersion, Version.max(version, confirmedThrough.get
     Failure refusal = null;
     if (writtenGroups != SlotGroups.NONE) {
       refusal = pendingWrites.admitWrite(writtenGroups | readGroups);
-    } else if (readGroups != SlotGroups.NONE) { refusal = pendingWrites.admitRead(readGroups);
+    } else if (readGroups != SlotGroups.NONE) {
+      refusal = pendingWrites.admitRead(readGroups);
     }
     return refusal != null ? refusal : delegate.findRefusal();
   }

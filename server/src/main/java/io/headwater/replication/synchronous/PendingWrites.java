@@ -1,7 +1,7 @@
 package io.headwater.replication.synchronous;
 
-import io.headwater.record.Epochs;
 import io.headwater.keyspace.Failure;
+import io.headwater.record.Epochs;
 import io.headwater.record.Key;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
@@ -80,25 +80,29 @@ public final class PendingWrites {
     storedState = context.state().synchronous;
     snapshot = new Snapshot(context.state().epoch, storedState);
     lastRequestNanos = context.getNanoTime() - MIN_REQUEST_INTERVAL.toNanos();
-    inheritWrites(); }
+    inheritWrites();
+  }
 
-/**
- * Hides all synchronous keys of a slot group until a sink has that group in the epoch that the
- * leader's current entry forks. Only then does every promotion with a majority continue this
- * fork, and not a later position of its predecessor. An epoch without a majority may have no
- * sink; of two sites, {@code DonorSelection} protects its reads.
- */
-public void recordFork() {
-if (Epochs.hasMajorityLevel(context.state().epoch) && !context.getConfig().synchronousKeys().isEmpty()) {
-setState(new SynchronousState(context.state().synchronous.usedGroups(), SlotGroups.ALL, Version.ZERO));
-storedState = context.state().synchronous;
-writes.clear();
-inheritWrites();
-}
-}
+  /**
+   * Hides all synchronous keys of a slot group until a sink has that group in the epoch that the
+   * leader's current entry forks. Only then does every promotion with a majority continue this
+   * fork, and not a later position of its predecessor. An epoch without a majority may have no
+   * sink; of two sites, {@code DonorSelection} protects its reads.
+   */
+  public void recordFork() {
+    if (Epochs.hasMajorityLevel(context.state().epoch)
+        && !context.getConfig().synchronousKeys().isEmpty()) {
+      setState(
+          new SynchronousState(
+              context.state().synchronous.usedGroups(), SlotGroups.ALL, Version.ZERO));
+      storedState = context.state().synchronous;
+      writes.clear();
+      inheritWrites();
+    }
+  }
 
-private void inheritWrites() {
-for (int group : SlotGroups.listGroups(storedState.unconfirmedGroups())) {
+  private void inheritWrites() {
+    for (int group : SlotGroups.listGroups(storedState.unconfirmedGroups())) {
       writes.add(
           new Write(
               SlotGroups.createMask(group),
@@ -136,13 +140,19 @@ for (int group : SlotGroups.listGroups(storedState.unconfirmedGroups())) {
   }
 
   /** Returns why a read of unconfirmed states in the mask {@code groups} cannot wait, or null. */
-@Nullable Failure admitRead(long groups) {
-if (snapshot.state.isForkUnconfirmed()) { sinks.get().forEach(sink -> sink.prioritizeRepair(groups)); }
-return canConfirm() ? null : Failure.UNCONFIRMED_READ;
-}
+  @Nullable Failure admitRead(long groups) {
+    if (snapshot.state.isForkUnconfirmed()) {
+      sinks.get().forEach(sink -> sink.prioritizeRepair(groups));
+    }
+    return canConfirm() ? null : Failure.UNCONFIRMED_READ;
+  }
 
-/** Returns whether enough sinks are connected that a wait for them can end. */
-boolean canConfirm() { return writes.isEmpty() ? hasEnoughSinks(ConfirmingSink::isAvailable) : hasEnoughSinks(writes.element(), ConfirmingSink::isAvailable); }
+  /** Returns whether enough sinks are connected that a wait for them can end. */
+  boolean canConfirm() {
+    return writes.isEmpty()
+        ? hasEnoughSinks(ConfirmingSink::isAvailable)
+        : hasEnoughSinks(writes.element(), ConfirmingSink::isAvailable);
+  }
 
   /** Adds a write that the leader's current entry contains. */
   Write addWrite(long groups, Version start, Version end) {
@@ -248,11 +258,13 @@ boolean canConfirm() { return writes.isEmpty() ? hasEnoughSinks(ConfirmingSink::
   }
 
   /** One sink confirms a fork, because the lost source may be one of those that a write needs. */
-private boolean hasEnoughSinks(Write write, Predicate<ConfirmingSink> condition) {
-return write.start.equals(Version.ZERO) ? sinks.get().stream().anyMatch(condition) : hasEnoughSinks(condition);
-}
+  private boolean hasEnoughSinks(Write write, Predicate<ConfirmingSink> condition) {
+    return write.start.equals(Version.ZERO)
+        ? sinks.get().stream().anyMatch(condition)
+        : hasEnoughSinks(condition);
+  }
 
-private boolean hasEnoughSinks(Predicate<ConfirmingSink> condition) {
+  private boolean hasEnoughSinks(Predicate<ConfirmingSink> condition) {
     int count = 0;
     for (ConfirmingSink sink : sinks.get()) {
       count += condition.test(sink) ? 1 : 0;

@@ -1,13 +1,13 @@
 package io.headwater.replication.takeover;
 
-import io.headwater.replication.state.SiteDirective;
-import java.util.Arrays;
 import io.headwater.record.Epochs;
 import io.headwater.record.SlotGroups;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SlotGroupMap;
 import io.headwater.replication.protocol.SourcePeriod;
+import io.headwater.replication.state.SiteDirective;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +48,9 @@ public final class DonorSelection {
       implements Result {
     /** Returns whether {@link PromotionRequest#forced} overrides it. */
     public boolean needsForce() {
-      return cause == Cause.MEMBERS_MISSING || cause == Cause.SINK_CONTRADICTED || cause == Cause.UNCONFIRMED_WRITES;
+      return cause == Cause.MEMBERS_MISSING
+          || cause == Cause.SINK_CONTRADICTED
+          || cause == Cause.UNCONFIRMED_WRITES;
     }
   }
 
@@ -68,8 +70,8 @@ public final class DonorSelection {
      */
     SINK_CONTRADICTED,
 
-/** The candidate holds writes of synchronous keys that a missing successor has dropped. */
-UNCONFIRMED_WRITES
+    /** The candidate holds writes of synchronous keys that a missing successor has dropped. */
+    UNCONFIRMED_WRITES
   }
 
   private final PromotionRequest request;
@@ -135,8 +137,10 @@ UNCONFIRMED_WRITES
     if (refusal == null && !request.forced()) {
       refusal = findContradictedSink(forks);
     }
-    if (refusal == null && !request.forced()) { refusal = findDroppedWrites(forks); }
-return refusal != null ? refusal : new Choice(history, forks, listCopies(donors, forks));
+    if (refusal == null && !request.forced()) {
+      refusal = findDroppedWrites(forks);
+    }
+    return refusal != null ? refusal : new Choice(history, forks, listCopies(donors, forks));
   }
 
   /** Returns the site with the highest position, and the candidate if it has that too. */
@@ -274,21 +278,35 @@ return refusal != null ? refusal : new Choice(history, forks, listCopies(donors,
   }
 
   /**
- * Of two sites, a promoted one shows its synchronous keys without a sink. The other must not then
- * continue its own unconfirmed writes.
- */
-private @Nullable Refusal findDroppedWrites(SlotGroupMap<HistoryPosition> forks) {
-long forkEpoch = Arrays.stream(SlotGroups.listGroups(own.unconfirmedGroups())).mapToLong(slotGroup -> forks.getValue(slotGroup).getEpoch()).min().orElse(Long.MAX_VALUE);
-return request.knownEpochs().stream()
-.filter(known -> request.members().size() == 2 && known.epoch() > forkEpoch)
-.map(SiteDirective.KnownEpoch::sourceSite)
-.filter(site -> request.members().contains(site) && !site.equals(request.candidateSite()) && !isVoter(site))
-.findFirst()
-.map(site -> new Refusal(Cause.UNCONFIRMED_WRITES, null, "%s holds unconfirmed writes of synchronous keys, which %s may have shown as not having happened".formatted(request.candidateSite(), site)))
-.orElse(null);
-}
+   * Of two sites, a promoted one shows its synchronous keys without a sink. The other must not then
+   * continue its own unconfirmed writes.
+   */
+  private @Nullable Refusal findDroppedWrites(SlotGroupMap<HistoryPosition> forks) {
+    long forkEpoch =
+        Arrays.stream(SlotGroups.listGroups(own.unconfirmedGroups()))
+            .mapToLong(slotGroup -> forks.getValue(slotGroup).getEpoch())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return request.knownEpochs().stream()
+        .filter(known -> request.members().size() == 2 && known.epoch() > forkEpoch)
+        .map(SiteDirective.KnownEpoch::sourceSite)
+        .filter(
+            site ->
+                request.members().contains(site)
+                    && !site.equals(request.candidateSite())
+                    && !isVoter(site))
+        .findFirst()
+        .map(
+            site ->
+                new Refusal(
+                    Cause.UNCONFIRMED_WRITES,
+                    null,
+                    "%s holds unconfirmed writes of synchronous keys, which %s may have shown as not having happened"
+                        .formatted(request.candidateSite(), site)))
+        .orElse(null);
+  }
 
-private List<Copy> listCopies(SlotGroupMap<String> donors, SlotGroupMap<HistoryPosition> forks) {
+  private List<Copy> listCopies(SlotGroupMap<String> donors, SlotGroupMap<HistoryPosition> forks) {
     Map<Map.Entry<String, HistoryPosition>, Long> masks = new LinkedHashMap<>();
     SlotGroupMap.listSlotGroups()
         .filter(slotGroup -> !donors.getValue(slotGroup).equals(request.candidateSite()))

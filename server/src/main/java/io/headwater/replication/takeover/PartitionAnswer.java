@@ -1,7 +1,5 @@
 package io.headwater.replication.takeover;
 
-import io.headwater.transport.ClusterVersionRange;
-import io.headwater.record.SlotGroups;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -9,6 +7,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
+import io.headwater.record.SlotGroups;
 import io.headwater.replication.protocol.History;
 import io.headwater.replication.protocol.HistoryPosition;
 import io.headwater.replication.protocol.SlotGroupMap;
@@ -17,6 +16,7 @@ import io.headwater.replication.state.GroupPositions;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.SinkProgress;
+import io.headwater.transport.ClusterVersionRange;
 import java.util.List;
 
 /**
@@ -27,7 +27,8 @@ import java.util.List;
  * @param completeThrough its groups have every write of that epoch acknowledged before this time
  * @param sourceClockLeadMillis see {@code SinkState}
  * @param formerSinks see {@code TakeoverState}
- * @param unconfirmedGroups see {@code SynchronousState}. It is encoded only if it is not empty, and is empty below cluster version 2.
+ * @param unconfirmedGroups see {@code SynchronousState}. It is encoded only if it is not empty, and
+ *     is empty below cluster version 2.
  */
 @JsonSerialize(converter = PartitionAnswer.Encoder.class)
 @JsonDeserialize(converter = PartitionAnswer.Decoder.class)
@@ -39,7 +40,8 @@ public record PartitionAnswer(
     SlotGroupMap<Group> groups,
     SourceTime completeThrough,
     long sourceClockLeadMillis,
-    List<SinkProgress> formerSinks, long unconfirmedGroups) {
+    List<SinkProgress> formerSinks,
+    long unconfirmedGroups) {
   /**
    * One slot group.
    *
@@ -84,7 +86,10 @@ public record PartitionAnswer(
                 durable.clockId)
             : durable.sink.sourceTime,
         source ? 0 : durable.sink.sourceClockLeadMillis,
-        durable.takeover.formerSinks, context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5 ? durable.synchronous.unconfirmedGroups() : SlotGroups.NONE);
+        durable.takeover.formerSinks,
+        context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
+            ? durable.synchronous.unconfirmedGroups()
+            : SlotGroups.NONE);
   }
 
   public HistoryPosition getPosition(int slotGroup) {
@@ -102,8 +107,10 @@ public record PartitionAnswer(
       writer
           .writeVarint(answer.sourceClockLeadMillis)
           .writeList(answer.formerSinks, SinkProgress::writeTo);
-      if (answer.unconfirmedGroups != SlotGroups.NONE) { writer.writeLong(answer.unconfirmedGroups); }
-return writer.toByteArray();
+      if (answer.unconfirmedGroups != SlotGroups.NONE) {
+        writer.writeLong(answer.unconfirmedGroups);
+      }
+      return writer.toByteArray();
     }
   }
 
@@ -120,7 +127,8 @@ return writer.toByteArray();
           SlotGroupMap.readFrom(reader, Group::readFrom),
           SourceTime.readFrom(reader),
           reader.readVarint(),
-          reader.readList(SinkProgress::readFrom), reader.getRemaining() > 0 ? reader.readLong() : SlotGroups.NONE);
+          reader.readList(SinkProgress::readFrom),
+          reader.getRemaining() > 0 ? reader.readLong() : SlotGroups.NONE);
     }
   }
 }

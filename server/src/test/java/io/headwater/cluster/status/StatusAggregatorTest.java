@@ -92,7 +92,8 @@ class StatusAggregatorTest {
                     byPartition,
                     List.of(),
                     LagReports.Received.NONE,
-                    /* lacksLease= */ false, /* automaticConfigured= */ false),
+                    /* lacksLease= */ false,
+                    /* automaticConfigured= */ false),
                 new LagForecaster(),
                 catchUps,
                 NOW_MILLIS)

@@ -275,7 +275,8 @@ class DonorSelectionTest {
             SlotGroupMap.createUniform(createShownGroup(HistoryPosition.ZERO)));
     PartitionAnswer sink = createSink(root, createPosition(1, 10));
     var quarantined =
-        new PartitionAnswer(EPOCH, false, 3, root, sink.groups(), SourceTime.UNKNOWN, 0, List.of(), 0);
+        new PartitionAnswer(
+            EPOCH, false, 3, root, sink.groups(), SourceTime.UNKNOWN, 0, List.of(), 0);
 
     assertThat(findRefusal(createRequest("b", THREE_SITES, true), Map.of("b", empty)))
         .returns(Cause.NO_DATA, Refusal::cause);
@@ -299,7 +300,8 @@ class DonorSelectionTest {
             createSink(root, createPosition(1, 10)).groups(),
             time,
             7,
-            List.of(new SinkProgress("c", 4, time)), 0b101);
+            List.of(new SinkProgress("c", 4, time)),
+            0b101);
 
     assertThat(Json.decodeValue(Json.encodeValue(answer), PartitionAnswer.class)).isEqualTo(answer);
   }

@@ -99,7 +99,8 @@ class LossWindowsTest {
     Map<String, PartitionAnswer> answers =
         Map.of(
             "c",
-            new PartitionAnswer(EPOCH, false, 0, history, groups, completeThrough, 0, List.of(), 0));
+            new PartitionAnswer(
+                EPOCH, false, 0, history, groups, completeThrough, 0, List.of(), 0));
     var choice = (DonorSelection.Choice) DonorSelection.selectDonors(request, answers);
     return LossWindows.forecastPromotion(request, answers, choice, 1000).windows().stream()
         .collect(

@@ -340,84 +340,108 @@ final class AutomaticFailoverTest {
     new SimulationRun(SimulationRun.FIRST_FAILOVER_SEED + index, false).runSimulation();
   }
 
-  @Test void backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact() {
-startSites(3, 3);
-sites.runForSeconds(10);
-long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
-sites.isolateSite(sites.siteA);
-sites.waitUntil(() -> isAcceptingWrites(sites.siteB));
-sites.writeKey(sites.siteB, sites.getKey(0));
-sites.siteA.nodes.forEach(SiteNode::losePower);
-sites.siteA.nodes.forEach(SiteNode::startProcess);
-sites.readKey(sites.siteA, sites.getKey(0));
-sites.runForSeconds(5);
+  @Test
+  void backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact() {
+    startSites(3, 3);
+    sites.runForSeconds(10);
+    long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
+    sites.isolateSite(sites.siteA);
+    sites.waitUntil(() -> isAcceptingWrites(sites.siteB));
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+    sites.readKey(sites.siteA, sites.getKey(0));
+    sites.runForSeconds(5);
 
-assertThat(sites.createBackup(sites.siteA).partitions()).allSatisfy(partition -> assertThat(partition.descriptor().completeThroughMillis()).isLessThanOrEqualTo(contactMillis));
-}
+    assertThat(sites.createBackup(sites.siteA).partitions())
+        .allSatisfy(
+            partition ->
+                assertThat(partition.descriptor().completeThroughMillis())
+                    .isLessThanOrEqualTo(contactMillis));
+  }
 
-@Test void backupOfASourceWithoutALeaseKeepsTheTimeThatASinkHasConfirmed() {
-startSites(1, 3);
-sites.isolateSite(sites.siteC);
-sites.runForSeconds(10);
-long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
-sites.isolateAllSites();
-sites.runForSeconds(10);
+  @Test
+  void backupOfASourceWithoutALeaseKeepsTheTimeThatASinkHasConfirmed() {
+    startSites(1, 3);
+    sites.isolateSite(sites.siteC);
+    sites.runForSeconds(10);
+    long contactMillis = sites.getWallTime(sites.siteA).toEpochMilli();
+    sites.isolateAllSites();
+    sites.runForSeconds(10);
 
-assertThat(sites.createBackup(sites.siteA).partitions()).allSatisfy(partition -> assertThat(partition.descriptor().completeThroughMillis()).isBetween(contactMillis - 2000, contactMillis));
-}
+    assertThat(sites.createBackup(sites.siteA).partitions())
+        .allSatisfy(
+            partition ->
+                assertThat(partition.descriptor().completeThroughMillis())
+                    .isBetween(contactMillis - 2000, contactMillis));
+  }
 
-@Test void sinkTakesOverAlthoughThePreferredCoordinatorOfEachSinkHasNoLinks() {
-startSites(3, 3);
-sites.runForSeconds(5);
-for (Site sink : List.of(sites.siteB, sites.siteC)) {
-List<String> hosts = List.of(sites.findLeader(sink).name);
-sites.deployment.getOtherSites(sink).forEach(other -> sites.deployment.network.partition(hosts, other.getHostNames()));
-}
-sites.runForSeconds(15);
+  @Test
+  void sinkTakesOverAlthoughThePreferredCoordinatorOfEachSinkHasNoLinks() {
+    startSites(3, 3);
+    sites.runForSeconds(5);
+    for (Site sink : List.of(sites.siteB, sites.siteC)) {
+      List<String> hosts = List.of(sites.findLeader(sink).name);
+      sites
+          .deployment
+          .getOtherSites(sink)
+          .forEach(other -> sites.deployment.network.partition(hosts, other.getHostNames()));
+    }
+    sites.runForSeconds(15);
 
-sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
 
-assertThat(sites.deployment.tryRunUntil(() -> sites.siteB.lastWriteNanos >= 0 || sites.siteC.lastWriteNanos >= 0, Duration.ofSeconds(15))).isTrue();
-}
+    assertThat(
+            sites.deployment.tryRunUntil(
+                () -> sites.siteB.lastWriteNanos >= 0 || sites.siteC.lastWriteNanos >= 0,
+                Duration.ofSeconds(15)))
+        .isTrue();
+  }
 
-@Test void sinkWithAFullDiskIsTheLastChoice() {
-startSites(1, 3);
-sites.siteB.nodes.getFirst().disk.setFreeBytes(1);
-sites.runForSeconds(3);
+  @Test
+  void sinkWithAFullDiskIsTheLastChoice() {
+    startSites(1, 3);
+    sites.siteB.nodes.getFirst().disk.setFreeBytes(1);
+    sites.runForSeconds(3);
 
-assertThat(sites.requireRefusal(sites.deployment.operator.switchSource(sites.siteA, sites.siteB))).contains("site-b-0 has a full disk");
-sites.siteA.nodes.forEach(SiteNode::losePower);
+    assertThat(
+            sites.requireRefusal(sites.deployment.operator.switchSource(sites.siteA, sites.siteB)))
+        .contains("site-b-0 has a full disk");
+    sites.siteA.nodes.forEach(SiteNode::losePower);
 
-sites.waitUntil(() -> sites.siteC.lastWriteNanos >= 0);
-}
+    sites.waitUntil(() -> sites.siteC.lastWriteNanos >= 0);
+  }
 
-@Test void sourceThatIsLostJustAfterItsCreationIsReplaced() {
-startSitesUntilAdmission();
-sites.runForSeconds(2);
+  @Test
+  void sourceThatIsLostJustAfterItsCreationIsReplaced() {
+    startSitesUntilAdmission();
+    sites.runForSeconds(2);
 
-sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
 
-sites.waitUntil(() -> isAcceptingWrites(sites.siteB) || isAcceptingWrites(sites.siteC));
-}
+    sites.waitUntil(() -> isAcceptingWrites(sites.siteB) || isAcceptingWrites(sites.siteC));
+  }
 
-@Test void sinkExplainsThatItsSourceWasLostBeforeItHadActivatedTheMode() {
-startSitesUntilAdmission();
-sites.waitUntil(() -> sites.siteB.document.voterState().voter());
+  @Test
+  void sinkExplainsThatItsSourceWasLostBeforeItHadActivatedTheMode() {
+    startSitesUntilAdmission();
+    sites.waitUntil(() -> sites.siteB.document.voterState().voter());
 
-sites.siteA.nodes.forEach(SiteNode::losePower);
-sites.runForSeconds(20);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(20);
 
-assertThat(sites.getStatus(sites.siteB).waiting().cause()).contains("has not activated automatic failover");
-}
+    assertThat(sites.getStatus(sites.siteB).waiting().cause())
+        .contains("has not activated automatic failover");
+  }
 
-private void startSitesUntilAdmission() {
-sites = new ScriptedSites(1, RunParameters.createDefault(1, 2, 12));
-sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
-sites.deployment.startNodes();
-sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
-}
+  private void startSitesUntilAdmission() {
+    sites = new ScriptedSites(1, RunParameters.createDefault(1, 2, 12));
+    sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
+    sites.deployment.startNodes();
+    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
+  }
 
-private void startSites(int nodeCount, int siteCount) {
+  private void startSites(int nodeCount, int siteCount) {
     sites =
         new ScriptedSites(
             1, RunParameters.createDefault(nodeCount, 2, 12).withSiteCount(siteCount));

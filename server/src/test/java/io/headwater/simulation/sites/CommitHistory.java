@@ -228,7 +228,7 @@ final class CommitHistory {
     if (state.getPromise() != previous.getPromise()) {
       partitionLog.promiseNanos = log.getNanoTime();
       promotions.checkPromise(partitionLog, state.getPromise());
-synchronousWrites.recordPromise(partitionLog, state.getPromise());
+      synchronousWrites.recordPromise(partitionLog, state.getPromise());
     }
     boolean startsServing = state.isServing() && !previous.isServing();
     // The reset of a learner that is a copy already only admits it.

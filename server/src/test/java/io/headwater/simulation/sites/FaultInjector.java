@@ -159,7 +159,7 @@ final class FaultInjector {
         faults.add(fault);
       }
     }
-faults.add(Fault.BACKUP);
+    faults.add(Fault.BACKUP);
     return faults;
   }
 

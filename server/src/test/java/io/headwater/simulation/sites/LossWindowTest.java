@@ -155,10 +155,13 @@ final class LossWindowTest {
     PromotionReport report = sites.promoteSite(sites.siteC, 0);
 
     assertThat(report.lossless()).isTrue();
-    assertThat(report.windows()).singleElement().returns(true, EpochWindow::inherited).returns(true, EpochWindow::closed);
-assertThat(report.lossWindow().sourceFenced()).as("while site A is silent").isFalse();
-sites.checkConvergence();
-assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
+    assertThat(report.windows())
+        .singleElement()
+        .returns(true, EpochWindow::inherited)
+        .returns(true, EpochWindow::closed);
+    assertThat(report.lossWindow().sourceFenced()).as("while site A is silent").isFalse();
+    sites.checkConvergence();
+    assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
   }
 
   @Test
@@ -197,26 +200,28 @@ assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
     assertThat(getReport(sites.siteC).lossWindow().start()).isBefore(writeTime);
   }
 
-  @Test void windowStaysOpenFromTheLastContactOfASilentMemberUntilItIsRemoved() {
-sites.runForSeconds(5);
-Instant contactTime = sites.getWallTime(sites.siteC);
-sites.isolateSite(sites.siteB);
-sites.forcePromotion(sites.siteB, 0);
-Instant writeTime = sites.getWallTime(sites.siteC);
-writeKey(sites.siteB);
-sites.runForSeconds(5);
+  @Test
+  void windowStaysOpenFromTheLastContactOfASilentMemberUntilItIsRemoved() {
+    sites.runForSeconds(5);
+    Instant contactTime = sites.getWallTime(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    Instant writeTime = sites.getWallTime(sites.siteC);
+    writeKey(sites.siteB);
+    sites.runForSeconds(5);
 
-PromotionReport report = sites.promoteSite(sites.siteC, 0);
+    PromotionReport report = sites.promoteSite(sites.siteC, 0);
 
-for (PromotionReport.LossWindow window : List.of(report.lossWindow(), getReport(sites.siteC).lossWindow())) {
-assertThat(window.sourceFenced()).isFalse();
-assertThat(window.start()).isBetween(contactTime.minusSeconds(3), writeTime);
-}
-sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
-assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
-}
+    for (PromotionReport.LossWindow window :
+        List.of(report.lossWindow(), getReport(sites.siteC).lossWindow())) {
+      assertThat(window.sourceFenced()).isFalse();
+      assertThat(window.start()).isBetween(contactTime.minusSeconds(3), writeTime);
+    }
+    sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
+    assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
+  }
 
-@Test
+  @Test
   void windowCoversAnUnseenRivalOnceItReturns() {
     sites.isolateSite(sites.siteB);
     sites.forcePromotion(sites.siteB, 0);

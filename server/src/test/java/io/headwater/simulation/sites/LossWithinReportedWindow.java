@@ -13,8 +13,9 @@ import java.util.concurrent.TimeUnit;
  * had lost it, or its site was removed, the write also lies in {@code loss_window}.
  *
  * <p>An epoch that is no ancestor may lack a window if it or the promotion had no majority, or if
- * the voters were changed by force, unless its source has answered since. While that source is an intact member, {@code loss_window} must then stay open. The writes of a site
- * whose disks were rolled back are exempt.
+ * the voters were changed by force, unless its source has answered since. While that source is an
+ * intact member, {@code loss_window} must then stay open. The writes of a site whose disks were
+ * rolled back are exempt.
  */
 final class LossWithinReportedWindow {
   private final CommitHistory history;
@@ -62,8 +63,11 @@ final class LossWithinReportedWindow {
           || !mayBeUnknown(promoted, write)
           || hasAnswered(report, write)) {
         reportViolation(promoted, write, "has no window for its epoch: " + report);
-      } else if (report.lossWindow().sourceFenced() && !write.site.membershipChanged && write.site.dataLossNanos < 0) {
-reportViolation(promoted, write, "reports a final window without its epoch: " + report); }
+      } else if (report.lossWindow().sourceFenced()
+          && !write.site.membershipChanged
+          && write.site.dataLossNanos < 0) {
+        reportViolation(promoted, write, "reports a final window without its epoch: " + report);
+      }
       return;
     }
     if (!containsWrite(window.start(), window.end(), window.closed(), write)) {

@@ -2,7 +2,6 @@ package io.headwater.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.simulation.sites.ClientOperation.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,8 +59,7 @@ final class RemountedDiskTest {
 
   @Test
   void givesNoBackup() {
-    var snapshot =
-        sites.siteC.nodes.getFirst().core.findPartition(0).openBackupSnapshot();
+    var snapshot = sites.siteC.nodes.getFirst().core.findPartition(0).openBackupSnapshot();
     sites.waitUntil(snapshot::isDone);
 
     assertThat(snapshot.exceptionNow()).hasMessageContaining("former disks");

@@ -269,24 +269,35 @@ final class RemovedRuleTest {
   }
 
   @Test
-void catchesAReadOfAnUnconfirmedFork() throws ReflectiveOperationException {
-new MethodReplacingLoader("replication.synchronous.PendingWrites", "recordFork", CodeBuilder::return_)
-.assertCaught(SynchronousWritesSurvive.class, SynchronousKeysTest.class, "newSourceShowsAKeyOnlyOnceASinkHasItsFork");
-}
+  void catchesAReadOfAnUnconfirmedFork() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "replication.synchronous.PendingWrites", "recordFork", CodeBuilder::return_)
+        .assertCaught(
+            SynchronousWritesSurvive.class,
+            SynchronousKeysTest.class,
+            "newSourceShowsAKeyOnlyOnceASinkHasItsFork");
+  }
 
-@Test
-void catchesAFormerSourceThatContinuesDroppedWrites() throws ReflectiveOperationException {
-new MethodReplacingLoader(SELECTION, "findDroppedWrites", RemovedRuleTest::returnNull)
-.assertCaught(SynchronousWritesSurvive.class, SynchronousKeysTest.class, "formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped");
-}
+  @Test
+  void catchesAFormerSourceThatContinuesDroppedWrites() throws ReflectiveOperationException {
+    new MethodReplacingLoader(SELECTION, "findDroppedWrites", RemovedRuleTest::returnNull)
+        .assertCaught(
+            SynchronousWritesSurvive.class,
+            SynchronousKeysTest.class,
+            "formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped");
+  }
 
-@Test
-void catchesABackupThatIgnoresTheLease() throws ReflectiveOperationException {
-new MethodReplacingLoader("replication.backup.BackupSnapshot", "hasLease", RemovedRuleTest::returnTrue)
-.assertCaught(Backups.class, AutomaticFailoverTest.class, "backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact");
-}
+  @Test
+  void catchesABackupThatIgnoresTheLease() throws ReflectiveOperationException {
+    new MethodReplacingLoader(
+            "replication.backup.BackupSnapshot", "hasLease", RemovedRuleTest::returnTrue)
+        .assertCaught(
+            Backups.class,
+            AutomaticFailoverTest.class,
+            "backupOfAReplacedSourceIsCompleteOnlyThroughItsLastContact");
+  }
 
-private static void returnFalse(CodeBuilder code) {
+  private static void returnFalse(CodeBuilder code) {
     code.iconst_0().ireturn();
   }
 

@@ -327,53 +327,57 @@ final class SynchronousKeysTest {
   }
 
   /** The key is absent at site B, which has no tombstone either. */
-@Test void newSourceShowsAKeyOnlyOnceASinkHasItsFork() {
-startSites(3, 1);
-deployment.isolateSite(sites.siteA);
-ClientOperation write = runAtSource(Kind.UPDATE, purchase);
-sites.dropMessages(sites.siteC, SourceMessage.class);
-sites.promoteSite(sites.siteB, 0);
-List<ClientOperation> reads = new ArrayList<>();
-sites.siteB.nodes.forEach(node -> reads.add(sites.tryOperation(node, Kind.READ, purchase)));
-sites.findLeader(sites.siteB).killProcess();
-sites.runForSeconds(3);
-reads.add(sites.tryOperation(sites.findLeader(sites.siteB), Kind.READ, purchase));
-assertThat(sites.tryRead(sites.siteB, ordinaryKey)).isTrue();
+  @Test
+  void newSourceShowsAKeyOnlyOnceASinkHasItsFork() {
+    startSites(3, 1);
+    deployment.isolateSite(sites.siteA);
+    ClientOperation write = runAtSource(Kind.UPDATE, purchase);
+    sites.dropMessages(sites.siteC, SourceMessage.class);
+    sites.promoteSite(sites.siteB, 0);
+    List<ClientOperation> reads = new ArrayList<>();
+    sites.siteB.nodes.forEach(node -> reads.add(sites.tryOperation(node, Kind.READ, purchase)));
+    sites.findLeader(sites.siteB).killProcess();
+    sites.runForSeconds(3);
+    reads.add(sites.tryOperation(sites.findLeader(sites.siteB), Kind.READ, purchase));
+    assertThat(sites.tryRead(sites.siteB, ordinaryKey)).isTrue();
 
-sites.connectOnly(sites.siteA, sites.siteC);
-sites.deliverAllMessages();
-sites.promoteSite(sites.siteC, 0);
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.deliverAllMessages();
+    sites.promoteSite(sites.siteC, 0);
 
-assertThat(reads).allMatch(read -> read.failure == Failure.UNCONFIRMED_READ);
-assertThat(sites.readKey(sites.siteC, purchase)).isEqualTo(write.writeId);
-}
+    assertThat(reads).allMatch(read -> read.failure == Failure.UNCONFIRMED_READ);
+    assertThat(sites.readKey(sites.siteC, purchase)).isEqualTo(write.writeId);
+  }
 
-@Test void oneSinkConfirmsTheForkIfWritesNeedTwo() {
-startSites(1, 2);
-int writeId = sites.writeKey(sites.siteA, purchase);
-sites.isolateSite(sites.siteA);
+  @Test
+  void oneSinkConfirmsTheForkIfWritesNeedTwo() {
+    startSites(1, 2);
+    int writeId = sites.writeKey(sites.siteA, purchase);
+    sites.isolateSite(sites.siteA);
 
-sites.promoteSite(sites.siteB, 0);
+    sites.promoteSite(sites.siteB, 0);
 
-assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(writeId);
-}
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(writeId);
+  }
 
-@Test void formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped() {
-ClientOperation write = promoteOnlySinkAfterUnconfirmedWrite();
-assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(-1);
-sites.dropMessages(sites.siteA, SourceMessage.class);
-deployment.network.healAll();
-sites.waitUntil(() -> !sites.getLog(sites.siteA).isSource());
-sites.isolateAllSites();
+  @Test
+  void formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped() {
+    ClientOperation write = promoteOnlySinkAfterUnconfirmedWrite();
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(-1);
+    sites.dropMessages(sites.siteA, SourceMessage.class);
+    deployment.network.healAll();
+    sites.waitUntil(() -> !sites.getLog(sites.siteA).isSource());
+    sites.isolateAllSites();
 
-assertThat(sites.requireRefusedPromotion(sites.siteA)).contains("unconfirmed writes of synchronous keys", "promote --force");
+    assertThat(sites.requireRefusedPromotion(sites.siteA))
+        .contains("unconfirmed writes of synchronous keys", "promote --force");
 
-sites.forcePromotion(sites.siteA, 0);
-sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
-assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(write.writeId);
-}
+    sites.forcePromotion(sites.siteA, 0);
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    assertThat(sites.readKey(sites.siteA, purchase)).isEqualTo(write.writeId);
+  }
 
-private ClientOperation promoteOnlySinkAfterUnconfirmedWrite() {
+  private ClientOperation promoteOnlySinkAfterUnconfirmedWrite() {
     startSites(RunParameters.createDefault(1, 1, 12).withSiteCount(2), 1);
     deployment.isolateSite(sites.siteA);
     ClientOperation write = runAtSource(Kind.UPDATE, purchase);

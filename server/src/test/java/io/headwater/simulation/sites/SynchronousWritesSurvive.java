@@ -1,7 +1,5 @@
 package io.headwater.simulation.sites;
 
-import java.util.LinkedHashSet;
-import java.util.HashSet;
 import io.headwater.config.SynchronousKeys;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Epochs;
@@ -9,14 +7,17 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * An unforced promotion keeps every write of a synchronous key that a client has had acknowledged
- * or has read, before or after that promotion, and revives none that a read has shown as dropped. Other keys are never refused for lack of sinks.
+ * or has read, before or after that promotion, and revives none that a read has shown as dropped.
+ * Other keys are never refused for lack of sinks.
  */
 final class SynchronousWritesSurvive {
   /** An account of the first bank, and two keys outside it. */
@@ -39,11 +40,11 @@ final class SynchronousWritesSurvive {
   private final Map<PartitionHistory, Map<SourceWrite, Long>> promisedWrites = new HashMap<>();
 
   /** By takeover, the keys of which its source has shown the inherited state or a successor. */
-private final Map<EpochHistory, Set<KeyHistory>> shownKeys = new LinkedHashMap<>();
+  private final Map<EpochHistory, Set<KeyHistory>> shownKeys = new LinkedHashMap<>();
 
-private final Map<PartitionLog, Set<Long>> promises = new HashMap<>();
+  private final Map<PartitionLog, Set<Long>> promises = new HashMap<>();
 
-SynchronousWritesSurvive(CommitHistory history) {
+  SynchronousWritesSurvive(CommitHistory history) {
     this.history = history;
   }
 
@@ -86,7 +87,9 @@ SynchronousWritesSurvive(CommitHistory history) {
     for (int index = 0; index < operation.keys.size(); index++) {
       KeyHistory key = operation.keys.get(index);
       byte[] readRecord = operation.readRecords[index];
-      if (isSynchronous(key)) { recordShownKey(partition, operation, key); key.writes.stream()
+      if (isSynchronous(key)) {
+        recordShownKey(partition, operation, key);
+        key.writes.stream()
             .filter(write -> write.acknowledgedNanos != Long.MAX_VALUE)
             .forEach(write -> addWrite(partition, write, write.version.epoch()));
         // A repetition of a lost write has the same record, and replaces it as what clients read.
@@ -107,36 +110,72 @@ SynchronousWritesSurvive(CommitHistory history) {
       promisedWrites
           .getOrDefault(partition, Map.of())
           .forEach((write, seenEpoch) -> checkWrite(write, seenEpoch, promoted));
-shownKeys.forEach((takeover, shown) -> shown.stream().filter(partition.keys::contains).forEach(key -> checkShownKey(takeover, key, promoted)));
-} }
+      shownKeys.forEach(
+          (takeover, shown) ->
+              shown.stream()
+                  .filter(partition.keys::contains)
+                  .forEach(key -> checkShownKey(takeover, key, promoted)));
+    }
+  }
 
-void recordPromise(PartitionLog log, long epoch) { promises.computeIfAbsent(log, _ -> new HashSet<>()).add(epoch); }
+  void recordPromise(PartitionLog log, long epoch) {
+    promises.computeIfAbsent(log, _ -> new HashSet<>()).add(epoch);
+  }
 
-private void recordShownKey(PartitionHistory partition, ClientOperation operation, KeyHistory key) {
-EpochHistory epoch = partition.epochs.get(operation.forkedEpoch);
-if (epoch != null && epoch.source.equals(operation.partitionLog) && epoch.forkNanos < operation.submittedNanos
- && shownKeys.computeIfAbsent(epoch.findTakeover(), _ -> new LinkedHashSet<>()).add(key) && !history.quorumOverridden) {
- unforcedEpochs.getOrDefault(partition, List.of()).forEach(promoted -> checkShownKey(epoch.findTakeover(), key, promoted));
-}}
+  private void recordShownKey(
+      PartitionHistory partition, ClientOperation operation, KeyHistory key) {
+    EpochHistory epoch = partition.epochs.get(operation.forkedEpoch);
+    if (epoch != null
+        && epoch.source.equals(operation.partitionLog)
+        && epoch.forkNanos < operation.submittedNanos
+        && shownKeys.computeIfAbsent(epoch.findTakeover(), _ -> new LinkedHashSet<>()).add(key)
+        && !history.quorumOverridden) {
+      unforcedEpochs
+          .getOrDefault(partition, List.of())
+          .forEach(promoted -> checkShownKey(epoch.findTakeover(), key, promoted));
+    }
+  }
 
-/**
- * A later fork must neither lack the state that {@code takeover} has inherited, nor add a write
- * that it has dropped. An epoch without a majority binds only a site that has heard of it, and
- * not in the expiry of keys.
- */
-private void checkShownKey(EpochHistory takeover, KeyHistory key, EpochHistory promoted) {
-if (promoted.epoch <= takeover.epoch || promoted.findTakeover().equals(takeover)) { return; }
-history.log.countEvent("synchronous reads checked at a fork");
-SourceWrite shown = takeover.findInheritedWrite(key);
-SourceWrite inherited = promoted.findInheritedWrite(key);
-while (inherited.version.epoch() >= takeover.epoch) { inherited = inherited.parent; }
-boolean binding = Epochs.hasMajorityLevel(takeover.epoch)
- || (promises.getOrDefault(promoted.source, Set.of()).contains(takeover.epoch) && !mayBeExpiry(shown) && !mayBeExpiry(inherited));
-if (binding && !Arrays.equals(inherited.record, shown.record)) {
-history.log.reportViolation(SynchronousWritesSurvive.class, "%s continues %s in epoch=%s, although %s has shown %s in epoch=%s".formatted(promoted.source, inherited, Epochs.formatEpoch(promoted.epoch), takeover.source, shown, Epochs.formatEpoch(takeover.epoch)));
-}}
+  /**
+   * A later fork must neither lack the state that {@code takeover} has inherited, nor add a write
+   * that it has dropped. An epoch without a majority binds only a site that has heard of it, and
+   * not in the expiry of keys.
+   */
+  private void checkShownKey(EpochHistory takeover, KeyHistory key, EpochHistory promoted) {
+    if (promoted.epoch <= takeover.epoch || promoted.findTakeover().equals(takeover)) {
+      return;
+    }
+    history.log.countEvent("synchronous reads checked at a fork");
+    SourceWrite shown = takeover.findInheritedWrite(key);
+    SourceWrite inherited = promoted.findInheritedWrite(key);
+    while (inherited.version.epoch() >= takeover.epoch) {
+      inherited = inherited.parent;
+    }
+    boolean binding =
+        Epochs.hasMajorityLevel(takeover.epoch)
+            || (promises.getOrDefault(promoted.source, Set.of()).contains(takeover.epoch)
+                && !mayBeExpiry(shown)
+                && !mayBeExpiry(inherited));
+    if (binding && !Arrays.equals(inherited.record, shown.record)) {
+      history.log.reportViolation(
+          SynchronousWritesSurvive.class,
+          "%s continues %s in epoch=%s, although %s has shown %s in epoch=%s"
+              .formatted(
+                  promoted.source,
+                  inherited,
+                  Epochs.formatEpoch(promoted.epoch),
+                  takeover.source,
+                  shown,
+                  Epochs.formatEpoch(takeover.epoch)));
+    }
+  }
 
-private static boolean mayBeExpiry(SourceWrite write) { return write.record == null && write.parent != null && write.parent.record != null && Values.hasExpiry(write.parent.record); }
+  private static boolean mayBeExpiry(SourceWrite write) {
+    return write.record == null
+        && write.parent != null
+        && write.parent.record != null
+        && Values.hasExpiry(write.parent.record);
+  }
 
   private void addWrite(PartitionHistory partition, SourceWrite write, long seenEpoch) {
     Map<SourceWrite, Long> seenEpochs =
