@@ -7,17 +7,28 @@ import java.util.regex.Pattern;
  * What {@code INFO} reports about the server that an import reads.
  *
  * @param runId identifies the process, for which alone a scan cursor is valid; empty if unknown
+ * @param primaryId at a replica, the replication identifier of its primary; empty at a primary
+ * @param isDisconnectedReplica whether it is a replica that receives nothing from its primary
  * @param freeBytes the memory that replies can use before the server evicts keys or refuses
  *     commands
  */
-record OriginState(String runId, long evictedKeyCount, long freeBytes, boolean canEvict) {
+record OriginState(
+    String runId,
+    String primaryId,
+    boolean isDisconnectedReplica,
+    long evictedKeyCount,
+    long freeBytes,
+    boolean canEvict) {
   static OriginState parseInfo(String info) {
     long maxBytes = parseNumber(info, "maxmemory");
     long usedBytes =
         parseNumber(info, "used_memory") - parseNumber(info, "mem_not_counted_for_evict");
     boolean evicting = maxBytes > 0 && !findField(info, "maxmemory_policy").equals("noeviction");
+    boolean isReplica = findField(info, "role").equals("slave");
     return new OriginState(
         findField(info, "run_id"),
+        isReplica ? findField(info, "master_replid") : "",
+        isReplica && !findField(info, "master_link_status").equals("up"),
         parseNumber(info, "evicted_keys"),
         maxBytes > 0 ? Math.max(0, maxBytes - usedBytes) : Long.MAX_VALUE,
         evicting);

@@ -124,6 +124,7 @@ final class RedisReader {
 
   private final OriginState initialState;
   private OriginState state;
+  private boolean sawDisconnectedReplica;
 
   RedisReader(TransactionClient client, InetSocketAddress node, ImportReport report)
       throws IOException {
@@ -163,6 +164,11 @@ final class RedisReader {
       readEntries(readTypes(convertElements(page.get(1))), handler);
       refreshState();
     } while (!cursor.equals("0"));
+    if (sawDisconnectedReplica) {
+      report.addWarning(
+          "%s is a replica whose master_link_status was not up, so it may lack writes of its primary; import from the primary"
+              .formatted(node));
+    }
     if (state.evictedKeyCount() != initialState.evictedKeyCount()) {
       report.addWarning(
           "evicted_keys of %s changed from %d to %d during the import, so the target may lack evicted keys"
@@ -205,7 +211,9 @@ final class RedisReader {
 
   void refreshState() throws IOException {
     state = readState();
-    if (!state.runId().equals(initialState.runId())) {
+    sawDisconnectedReplica |= state.isDisconnectedReplica();
+    if (!state.runId().equals(initialState.runId())
+        || !state.primaryId().equals(initialState.primaryId())) {
       throw new IOException(
           "%s restarted or failed over during the import, so the scan may have missed keys; repeat the import with --overwrite"
               .formatted(node));

@@ -349,6 +349,28 @@ class ImportTest extends ImportTestBase {
   }
 
   @Test
+  void failoverOfTheOriginOrADisconnectedReplicaFailsTheImport() throws IOException {
+    deployment.start(1, 1);
+    String primary = "run_id:a\r\nrole:master\r\nmaster_replid:";
+    String replica = "run_id:a\r\nrole:slave\r\nmaster_link_status:%s\r\nmaster_replid:%d";
+    String connected = replica.formatted("up", 1);
+    String disconnected = replica.formatted("down", 1);
+
+    // A primary takes a new identifier when its first replica connects.
+    runImport(startMockOrigin(primary + 1, primary + 2)).assertSuccess();
+    runImport(startMockOrigin(connected, connected)).assertSuccess();
+    runImport(startMockOrigin(primary + 1, connected)).assertError(1, "failed over");
+    runImport(startMockOrigin(connected, primary + 1)).assertError(1, "failed over");
+    runImport(startMockOrigin(connected, replica.formatted("up", 2))).assertError(1, "failed over");
+    for (String infoBeforeScan : List.of(connected, disconnected)) {
+      CommandResult result = runImport(startMockOrigin(infoBeforeScan, disconnected));
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.parseOutput().required("warnings")).hasSize(1);
+      assertThat(result.errors()).contains("master_link_status");
+    }
+  }
+
+  @Test
   void measuresNoListByScriptAtAnOriginBeforeRedis7() throws IOException {
     String address =
         startValkey(
@@ -443,11 +465,15 @@ class ImportTest extends ImportTestBase {
 
   /** Starts an empty server whose INFO is {@code run_id:a} until the first SCAN. */
   private String startMockOrigin(String infoAfterScan) throws IOException {
+    return startMockOrigin("run_id:a", infoAfterScan);
+  }
+
+  private String startMockOrigin(String infoBeforeScan, String infoAfterScan) throws IOException {
     var scanned = new AtomicBoolean();
     return startMockOrigin(
         command -> {
           scanned.compareAndSet(false, command.equals("SCAN"));
-          String info = scanned.get() ? infoAfterScan : "run_id:a";
+          String info = scanned.get() ? infoAfterScan : infoBeforeScan;
           return switch (command) {
             case "INFO" -> "$" + info.length() + "\r\n" + info;
             case "SCAN" -> "*2\r\n$1\r\n0\r\n*0";
