@@ -50,6 +50,14 @@ public interface KeyValueService {
    */
   CompletableFuture<Map<Integer, Long>> countKeysBySlot(int partition, BitSet slots);
 
+  /**
+   * Returns whether the local replica of {@code partition} knows a Raft leader. That leader may
+   * still be applying its log, or handing the partition over.
+   */
+  default boolean hasElectedLeader(int partition) {
+    return false;
+  }
+
   /** Returns whether some partition of the site is known to lack its data. */
   default boolean isLoading() {
     return false;

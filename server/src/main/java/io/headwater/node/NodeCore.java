@@ -26,6 +26,7 @@ import io.headwater.partition.read.SlotKeyCounter;
 import io.headwater.partition.scheduling.LeaderPermits;
 import io.headwater.partition.scheduling.ReplicaContext;
 import io.headwater.raft.Membership;
+import io.headwater.raft.RaftGroup;
 import io.headwater.raft.RaftHost;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
@@ -272,6 +273,13 @@ public final class NodeCore implements KeyValueService {
         Slots.getFirstSlot(partition, partitionCount),
         Slots.getFirstSlot(partition + 1, partitionCount));
     return SlotKeyCounter.countKeys(hosted.getReplica(), partitionSlots, slots);
+  }
+
+  @Override
+  public boolean hasElectedLeader(int partition) {
+    ReplicatedPartition hosted = findPartition(partition);
+    return hosted != null
+        && hosted.getReplica().getRaftGroup().getStatus().leaderNodeId() != RaftGroup.NO_LEADER;
   }
 
   public PeerNetwork getPeerNetwork() {

@@ -41,6 +41,9 @@ final class NodeThreads implements AutoCloseable {
   /** One thread reads old entries while the other prepares a log segment. */
   private static final int LOG_IO_THREAD_COUNT = 2;
 
+  /** Slow commands hold more threads of the read pool than a small node's cores alone provide. */
+  private static final int SLOW_COMMAND_THREAD_COUNT = 5;
+
   /** A write p99 of 20 ms slows background work as a read p99 of 4 ms does. */
   private static final int WRITE_LATENCY_DIVISOR = 5;
 
@@ -199,7 +202,7 @@ final class NodeThreads implements AutoCloseable {
    * (journal/decisions/read-path.md).
    */
   Executor createReadPool() {
-    return createPool("read-", Math.clamp(4L * cores, 8, 64));
+    return createPool("read-", Math.clamp(4L * cores, 8, 64) + SLOW_COMMAND_THREAD_COUNT);
   }
 
   Executor createLogIoPool() {

@@ -144,7 +144,9 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ReplicationStatus> getStatus() {
-    return submitRequest((leading, result) -> leading.getStatusReporter().reportStatus(result));
+    return submitRequest(
+        replica.getScheduler().getPriorityView(),
+        (leading, result) -> leading.getStatusReporter().reportStatus(result));
   }
 
   @Override
@@ -253,18 +255,21 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   private <T> CompletableFuture<T> submitRequest(
       BiConsumer<PartitionReplicator, CompletableFuture<T>> request) {
+    return submitRequest(replica.getScheduler(), request);
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      Scheduler scheduler, BiConsumer<PartitionReplicator, CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    replica
-        .getScheduler()
-        .execute(
-            () -> {
-              PartitionReplicator leading = replicator;
-              if (leading == null) {
-                result.completeExceptionally(new NotLeaderException(replica.getPartition()));
-              } else {
-                leading.serveRequest(result, () -> request.accept(leading, result));
-              }
-            });
+    scheduler.execute(
+        () -> {
+          PartitionReplicator leading = replicator;
+          if (leading == null) {
+            result.completeExceptionally(new NotLeaderException(replica.getPartition()));
+          } else {
+            leading.serveRequest(result, () -> request.accept(leading, result));
+          }
+        });
     return result;
   }
 }

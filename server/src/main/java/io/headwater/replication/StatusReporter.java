@@ -46,6 +46,7 @@ final class StatusReporter {
     context
         .getReplica()
         .getScheduler()
+        .getPriorityView()
         .schedule(
             CONFIRMATION_TIMEOUT,
             () -> {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The large arrays of one run of a request, or of one task of the node. A node has up to 84 threads
+ * The large arrays of one run of a request, or of one task of the node. A node has up to 89 threads
  * that may block, and its heap does not hold a large record for each, so a run above a threshold
  * waits for a permit, and one above its limit is abandoned. {@link HeapBudget} bounds what outlives
  * a run.
@@ -54,6 +54,8 @@ public final class RequestBudget {
     MEDIUM_REQUEST(MEDIUM_BYTES),
     /** Holds the largest record. The caller limits its work, so none waits long for a permit. */
     SHORT_REQUEST(20 << 20, new Tier(MEDIUM_BYTES, 1, null)),
+    /** Like {@link #SHORT_REQUEST}, for more work. */
+    MODERATE_REQUEST(24 << 20, new Tier(MEDIUM_BYTES, 1, null)),
     LARGE_REQUEST(Long.MAX_VALUE, new Tier(MEDIUM_BYTES, 1, null));
 
     private final long maxBytes;

@@ -45,6 +45,22 @@ public interface Scheduler extends Executor {
   }
 
   /**
+   * Returns a view of this scheduler whose tasks may overtake the queued ones. It is for health
+   * checks, whose tasks must be few and must not block.
+   */
+  default Scheduler getPriorityView() {
+    return this;
+  }
+
+  /**
+   * Returns a value that keeps changing while queued tasks advance, however long their queue is. It
+   * is constant for a scheduler that does not track this.
+   */
+  default long getProgressToken() {
+    return 0;
+  }
+
+  /**
    * Returns true only if the caller is a task of this scheduler, which lets it skip a thread hop.
    */
   default boolean isCurrentThread() {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While an event loop polls, the pool holds the tasks of {@link Scheduler#executeInBatch} for
  * one batch per interval. One worker runs that batch, and another joins only if a scheduler has
  * waited for half an interval. Otherwise each scheduler with tasks gets a worker at once.
+ *
+ * <p>The tasks of {@link Scheduler#getPriorityView} need no worker. They wait only for the current
+ * time slice of their own scheduler.
  *
  * <p>After a task throws, or after {@link #close}, the pool drops all tasks. Thread-safe.
  */
@@ -49,6 +54,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private final Scheduler timer;
   private final Consumer<Throwable> fatalErrorHandler;
   private final List<Worker> workers = new ArrayList<>();
+  private final ThreadScheduler priorityThread;
   private volatile long batchIntervalNanos;
   private volatile boolean stopped;
 
@@ -64,6 +70,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private boolean workerStarting;
   private long lastBatchNanos;
   private long lastWakeupNanos;
+  private long startedSliceCount;
 
   /**
    * Starts {@code workerCount} daemon threads.
@@ -80,6 +87,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     this.clock = clock;
     this.timer = timer;
     this.fatalErrorHandler = fatalErrorHandler;
+    priorityThread = new ThreadScheduler(threadNamePrefix + "priority", fatalErrorHandler);
     lastBatchNanos = clock.getNanoTime();
     lastWakeupNanos = lastBatchNanos;
     for (int index = 0; index < workerCount; index++) {
@@ -135,12 +143,23 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   public void close() {
     stopped = true;
     workers.forEach(worker -> LockSupport.unpark(worker.thread));
+    priorityThread.close();
     try {
       for (Worker worker : workers) {
         worker.thread.join();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Stops the pool before the caller releases its lock, so no task sees a half-done change. */
+  private void runTask(Runnable task) {
+    try {
+      RequestBudget.runTask(task);
+    } catch (Throwable failure) {
+      stopped = true;
+      throw failure;
     }
   }
 
@@ -273,6 +292,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
           return null;
         }
         next.state = State.RUNNING;
+        next.sliceNumber = ++startedSliceCount;
         next.sliceEndNanos = nowNanos + TIME_SLICE_NANOS;
         additionalWorker = takeNeededWorker(nowNanos);
       }
@@ -284,11 +304,17 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private final class TaskQueue implements Scheduler {
     final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
+    /** Held while a task of this scheduler or of its {@link #priorityView} runs. */
+    final Lock runLock = new ReentrantLock();
+
+    final PriorityView priorityView = new PriorityView(runLock);
+
     /** Changed under the pool's lock. */
     volatile State state = State.IDLE;
 
     long waitStartNanos;
     long sliceEndNanos;
+    long sliceNumber;
 
     @Override
     public void execute(Runnable task) {
@@ -310,6 +336,19 @@ public final class WorkerPool implements PollListener, AutoCloseable {
       timer.schedule(delay, () -> executeInBatch(task));
     }
 
+    @Override
+    public Scheduler getPriorityView() {
+      return priorityView;
+    }
+
+    /** A scheduler that waits for a worker advances whenever any worker takes its next slice. */
+    @Override
+    public long getProgressToken() {
+      synchronized (WorkerPool.this) {
+        return state == State.RUNNING ? sliceNumber : startedSliceCount;
+      }
+    }
+
     private void submitTask(Runnable task, State requestedState) {
       if (!stopped) {
         tasks.add(task);
@@ -320,10 +359,52 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     }
 
     void runTasks() {
-      for (Runnable task; !stopped && (task = tasks.poll()) != null; ) {
-        RequestBudget.runTask(task);
-        if (tasks.isEmpty() || clock.getNanoTime() - sliceEndNanos >= 0) {
-          return;
+      runLock.lock();
+      try {
+        for (Runnable task; !stopped && (task = tasks.poll()) != null; ) {
+          runTask(task);
+          if (tasks.isEmpty() || clock.getNanoTime() - sliceEndNanos >= 0) {
+            break;
+          }
+        }
+      } finally {
+        runLock.unlock();
+      }
+      priorityView.runTasks();
+    }
+  }
+
+  private final class PriorityView implements Scheduler {
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Lock runLock;
+
+    PriorityView(Lock runLock) {
+      this.runLock = runLock;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (!stopped) {
+        tasks.add(task);
+        priorityThread.execute(this::runTasks);
+      }
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      timer.schedule(delay, () -> execute(task));
+    }
+
+    /** Whoever holds {@link #runLock} calls this after releasing it, so no task is left behind. */
+    void runTasks() {
+      while (!stopped && !tasks.isEmpty() && runLock.tryLock()) {
+        try {
+          Runnable task = tasks.poll();
+          if (task != null && !stopped) {
+            runTask(task);
+          }
+        } finally {
+          runLock.unlock();
         }
       }
     }

@@ -41,6 +41,8 @@ final class MemoryService implements KeyValueService {
   final AtomicInteger recordReadCount = new AtomicInteger();
   final AtomicInteger watchCount = new AtomicInteger();
   final AtomicLong timeMillis = new AtomicLong(System.currentTimeMillis());
+  final AtomicInteger leaderQueryCount = new AtomicInteger();
+  volatile boolean leaderElected;
   volatile boolean holding;
   volatile boolean loading;
   volatile boolean quarantinesScannedKeys;
@@ -160,6 +162,12 @@ final class MemoryService implements KeyValueService {
             .collect(
                 Collectors.groupingBy(
                     key -> Slots.computeSlot(key.getBytes()), Collectors.counting())));
+  }
+
+  @Override
+  public boolean hasElectedLeader(int partition) {
+    leaderQueryCount.incrementAndGet();
+    return leaderElected;
   }
 
   @Override

@@ -5,13 +5,20 @@ import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.ClientLimits;
 import io.headwater.frontend.connection.ClientErrors;
+import io.headwater.frontend.connection.ClientMetrics.Counter;
+import io.headwater.frontend.dispatch.Dispatcher;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
+import io.headwater.runtime.Scheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -262,6 +269,75 @@ class OverloadTest {
     server.service.heldSubmissions.forEach(server.service::completeSubmission);
     await().until(() -> server.metrics.getBusyClosedConnectionCount() == 0);
     assertThat(server.connectClient().callCommands("PING")).containsExactly("+PONG");
+  }
+
+  @Test
+  void longTurnYieldsToTheEventLoopAndContinues() {
+    Queue<Runnable> loopTasks = new ArrayDeque<>();
+    var loop =
+        new Scheduler() {
+          @Override
+          public void execute(Runnable task) {
+            loopTasks.add(task);
+          }
+
+          @Override
+          public void schedule(Duration delay, Runnable task) {
+            loopTasks.add(task);
+          }
+        };
+    var dispatcher = new Dispatcher(loop, server.server.state.node);
+    List<Integer> finishedSteps = new ArrayList<>();
+    for (int step : List.of(0, 1, 2)) {
+      dispatcher.runInTurn(
+          () -> {
+            server.clockOffsetNanos.addAndGet(Duration.ofMillis(100).toNanos());
+            finishedSteps.add(step);
+          });
+    }
+
+    loopTasks.remove().run();
+    assertThat(finishedSteps).containsExactly(0);
+
+    while (!loopTasks.isEmpty()) {
+      loopTasks.remove().run();
+    }
+    assertThat(finishedSteps).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void writeThatMeetsAHandoverAfterALongQueueIsRepeated() throws IOException {
+    try (var defaultServer = new TestServer()) {
+      WireClient client = defaultServer.connectClient();
+      defaultServer.service.holding = true;
+      client.sendCommands("SET a 1");
+      Operation write = defaultServer.service.takeSubmission().operation();
+      defaultServer.clockOffsetNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+      defaultServer.service.holding = false;
+
+      write.onFailure(Failure.NOT_LEADER);
+
+      assertThat(client.readReplies(1)).containsExactly("+OK");
+    }
+  }
+
+  @Test
+  void writeIsHeldWhileAnElectedLeaderIsNotServingYet() throws IOException {
+    try (var defaultServer = new TestServer()) {
+      WireClient client = defaultServer.connectClient();
+      MemoryService service = defaultServer.service;
+      service.leaderElected = true;
+      defaultServer.setLeaders(false, _ -> TestServer.NO_LEADER);
+      client.sendCommands("SET a 1");
+      await().until(() -> defaultServer.metrics.getCount(Counter.HELD_COMMANDS) == 1);
+
+      defaultServer.clockOffsetNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+      int queryCount = service.leaderQueryCount.get();
+      await().until(() -> service.leaderQueryCount.get() > queryCount + 1);
+      defaultServer.setLeaders(false, _ -> 0);
+
+      assertThat(client.readReplies(1)).containsExactly("+OK");
+    }
   }
 
   private static void resetConnection(WireClient client) throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -312,6 +313,37 @@ class LargeOperationTest {
     assertThat(deployment.awaitResult(slow)).isNull();
     assertThat(later).allSatisfy(result -> assertThat(deployment.awaitResult(result)).isNull());
     assertThat(events).containsExactly("large", "slow", "first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8 << 20})
+  void shortCostlyWriteDoesNotWaitForASlowWriteOfAnotherSlot(int announcedBytes) {
+    deployment.simulator.runFor(Duration.ofSeconds(1));
+    List<String> events = new ArrayList<>();
+    List<CompletableFuture<Failure>> later = new ArrayList<>();
+    Consumer<Keyspace> shortWrite =
+        _ -> {
+          WorkMeter.chargeWork(8 * WorkMeter.SHARED_THREAD_UNITS);
+          // A nested run must not wait for a permit that its own thread holds.
+          RequestBudget.getCurrent().checkLimit(announcedBytes);
+          events.add("short");
+        };
+    var slow =
+        deployment.submitOperation(
+            "a-1",
+            "small",
+            true,
+            _ -> {
+              WorkMeter.chargeWork(SLOW_UNITS);
+              RequestBudget.getCurrent().reserveBytes(announcedBytes);
+              later.add(deployment.submitOperation("a-1", "other", true, shortWrite));
+              deployment.simulator.runFor(Duration.ofSeconds(1));
+              events.add("slow");
+            });
+
+    assertThat(deployment.awaitResult(slow)).isNull();
+    assertThat(deployment.awaitResult(later.getFirst())).isNull();
+    assertThat(events).containsExactly("short", "slow");
   }
 
   @Test

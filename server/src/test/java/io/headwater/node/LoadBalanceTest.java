@@ -1,6 +1,7 @@
 package io.headwater.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +59,44 @@ class LoadBalanceTest {
 
     deployment.simulator.runFor(Duration.ofSeconds(30));
     assertThat(listLeaders()).isEqualTo(defaultLeaders);
+  }
+
+  @Test
+  void extraLeadersWithFewRequestsDoNotExcuseASlowDisk() {
+    startSite(3, PARTITION_COUNT);
+    IntUnaryOperator rates = partition -> partition == 0 ? 2500 : 30;
+    runLoad(rates, 40);
+    List<Integer> leaders = listLeaders();
+    int nodeId = Collections.max(leaders, comparingInt(id -> Collections.frequency(leaders, id)));
+    assertThat(Collections.frequency(leaders, nodeId)).isGreaterThan(PARTITION_COUNT / 3);
+    CoreDeployment.Host host = deployment.hosts.get(LoadedSite.getName(nodeId));
+
+    host.process.probeSlowDisk(host.diskReadDelays, Duration.ofMillis(30), Duration.ofHours(1));
+    runLoad(rates, 20);
+
+    assertThat(deployment.getStatus("a-1").nodes().get(nodeId).health().slowResource())
+        .isEqualTo(Resource.DISK_READ);
+  }
+
+  @Test
+  void repeatedElectionsDoNotExcuseASlowDiskForEver() {
+    startSite(3, PARTITION_COUNT);
+    deployment.hosts.values().forEach(host -> host.engine.setFileBytes(10L << 30));
+    runLoad(_ -> 100, 10);
+    CoreDeployment.Host host = deployment.hosts.get("a-2");
+    host.process.probeSlowDisk(host.diskReadDelays, Duration.ofMillis(30), Duration.ofHours(1));
+    Set<Resource> causes = new HashSet<>();
+
+    for (int round = 0; round < 9; round++) {
+      int partition = listLeaders().indexOf(1);
+      if (partition >= 0) {
+        host.core.findPartition(partition).transferLeadership(0);
+      }
+      runLoad(_ -> 100, 20);
+      causes.add(deployment.getStatus("a-1").nodes().get(1).health().slowResource());
+    }
+
+    assertThat(causes).contains(Resource.DISK_READ);
   }
 
   @Test

@@ -121,6 +121,20 @@ class SlowNodeTest {
   }
 
   @Test
+  void outageOfAPeerReturnsNoLeaderToANodeWhoseNetworkIsStillSlow() {
+    startSite(3);
+    setLatency("a-2", Duration.ofMillis(20));
+    deployment.simulator.runFor(Duration.ofSeconds(20));
+
+    deployment.crashNode("a-3");
+    deployment.simulator.runFor(Duration.ofSeconds(60));
+
+    assertThat(listStates())
+        .containsExactly(NodeState.UP, NodeState.DEGRADED, NodeState.UNREACHABLE);
+    assertThat(listLeaders()).containsOnly(0);
+  }
+
+  @Test
   void assignmentsSurviveTheLossOfEachOtherNode() {
     startSite(5);
     CoreDeployment.Host host = deployment.hosts.get("a-1");

@@ -56,6 +56,55 @@ class WorkerPoolTest {
   }
 
   @Test
+  void priorityTaskNeedsNoWorkerButNeverOverlapsATaskOfItsScheduler() throws Exception {
+    List<Scheduler> blockedSchedulers = blockWorkers(3);
+    Scheduler waiting = pool.createScheduler();
+    waiting.execute(() -> events.add("queued"));
+    var overlapped = new CompletableFuture<Boolean>();
+    var eventCount = new CompletableFuture<Integer>();
+
+    blockedSchedulers
+        .getFirst()
+        .getPriorityView()
+        .execute(() -> overlapped.complete(!unblocked.isDone()));
+    waiting.getPriorityView().schedule(Duration.ZERO, () -> eventCount.complete(events.size()));
+
+    assertThat(eventCount.get(20, SECONDS)).isZero();
+    unblocked.complete(true);
+    assertThat(overlapped.get(20, SECONDS)).isFalse();
+  }
+
+  @Test
+  void onlyASchedulerThatWaitsForAWorkerSharesTheProgressOfOthers() throws Exception {
+    Scheduler blocked = blockWorkers(2).getFirst();
+    Scheduler waiting = pool.createScheduler();
+    long blockedToken = blocked.getProgressToken();
+    long waitingToken = waiting.getProgressToken();
+
+    blockWorkers(1);
+    waiting.execute(() -> {});
+
+    assertThat(blocked.getProgressToken()).isEqualTo(blockedToken);
+    assertThat(waiting.getProgressToken()).isNotEqualTo(waitingToken);
+  }
+
+  /** Returns schedulers that each occupy a worker until {@link #unblocked} completes. */
+  private List<Scheduler> blockWorkers(int count) throws InterruptedException {
+    var started = new CountDownLatch(count);
+    List<Scheduler> schedulers =
+        IntStream.range(0, count).mapToObj(_ -> pool.createScheduler()).toList();
+    for (Scheduler scheduler : schedulers) {
+      scheduler.execute(
+          () -> {
+            started.countDown();
+            unblocked.join();
+          });
+    }
+    assertThat(started.await(20, SECONDS)).isTrue();
+    return schedulers;
+  }
+
+  @Test
   void runsTheTasksOfEachSchedulerInOrderWhilePollingStartsAndStops() throws Exception {
     int taskCount = 20_000;
     RandomGenerator random = RandomGeneratorFactory.getDefault().create(1);

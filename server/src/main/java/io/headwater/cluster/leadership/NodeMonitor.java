@@ -26,6 +26,9 @@ public final class NodeMonitor {
   /** The time in which a new leader's cache fills, if moves are costly. */
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(60);
 
+  /** Cold caches explain no delay that lasts longer, however often the node gets new leaders. */
+  private static final Duration MAX_COLD_DELAY_DURATION = Duration.ofSeconds(90);
+
   /** Twice the two waits of a round trip, because both figures are noisy. */
   private static final int LOCAL_WAIT_FACTOR = 4;
 
@@ -107,8 +110,10 @@ public final class NodeMonitor {
 
   /** A probe and its reply also wait for the local threads, which is no fault of the network. */
   private long computeNetworkNanos(LocalNode.Delays delays) {
-    return Math.max(
-        0, roundTrips.pollMajorityRoundTripNanos() - LOCAL_WAIT_FACTOR * delays.queueingNanos());
+    // With one peer either end may be the slow one, unless this node is already known to be.
+    int minPeerCount = detector.getHealth().slowResource() == Resource.NETWORK ? 1 : 2;
+    long roundTripNanos = roundTrips.pollMajorityRoundTripNanos(minPeerCount);
+    return Math.max(0, roundTripNanos - LOCAL_WAIT_FACTOR * delays.queueingNanos());
   }
 
   private SlowNodeDetector.Conditions assessConditions(boolean starting) {
@@ -124,19 +129,24 @@ public final class NodeMonitor {
     movesCostly =
         totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE / (movesCostly ? 4 : 1)
             && node.getStoreStatus().fileBytes() > context.config().node().memoryBytes();
+    int leaderCount = lastRequestCounts.size();
+    boolean excessLeaders =
+        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE
+            && leaderCount - 1 >= computeEvenLeaderCount();
     boolean busy =
         localRate
                 > Math.max(LeaderBalancer.MIN_BALANCED_REQUEST_RATE, MAX_FAIR_LOAD_RATIO * fairRate)
-            || (movesCostly && !context.hasPassed(warmUpEndNanos));
-    int leaderCount = lastRequestCounts.size();
+            || (excessLeaders && localRate > fairRate)
+            || (movesCostly
+                && !context.hasPassed(warmUpEndNanos)
+                && detector.getSlowDuration().compareTo(MAX_COLD_DELAY_DURATION) < 0);
     boolean exempt = starting && leaderCount == 0 && !detector.getHealth().isDegraded();
     return new SlowNodeDetector.Conditions(
         peers.stream()
             .map(Measurements::health)
             .filter(peer -> !exempt && !peer.delays().isEmpty())
             .toList(),
-        totalRate >= LeaderBalancer.MIN_BALANCED_REQUEST_RATE
-            && leaderCount - 1 >= computeEvenLeaderCount(),
+        excessLeaders,
         busy,
         movesCostly);
   }

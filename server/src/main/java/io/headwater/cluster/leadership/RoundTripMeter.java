@@ -48,17 +48,17 @@ final class RoundTripMeter {
   }
 
   /**
-   * Returns the mean time, since the last call, in which a majority has answered. With fewer than
-   * two peers either end may be the slow one, and the result is 0.
+   * Returns the mean time, since the last call, in which a majority has answered, or 0 if fewer
+   * than {@code minPeerCount} peers have.
    */
-  synchronized long pollMajorityRoundTripNanos() {
+  synchronized long pollMajorityRoundTripNanos(int minPeerCount) {
     double[] means =
         roundTripNanosByNode.values().stream()
             .mapToDouble(LongSummaryStatistics::getAverage)
             .sorted()
             .toArray();
     roundTripNanosByNode.clear();
-    return means.length < 2 ? 0 : (long) means[(means.length - 1) / 2];
+    return means.length < minPeerCount ? 0 : (long) means[(means.length - 1) / 2];
   }
 
   private synchronized void recordRoundTrip(int nodeId, long nanos) {

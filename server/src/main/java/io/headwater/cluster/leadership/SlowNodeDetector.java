@@ -88,6 +88,7 @@ final class SlowNodeDetector {
   private final Deque<Boolean> severeVerdicts = new ArrayDeque<>();
   private NodeHealth health = NodeHealth.UNMEASURED;
   private int fastSampleCount;
+  private int slowSampleCount;
   private int samplesSinceChange;
   private boolean lastChangeWasIncrease;
 
@@ -98,6 +99,11 @@ final class SlowNodeDetector {
 
   NodeHealth getHealth() {
     return health;
+  }
+
+  /** Returns how long the node has been slow, excused or not. A fast sample halves that time. */
+  Duration getSlowDuration() {
+    return SAMPLE_PERIOD.multipliedBy(slowSampleCount);
   }
 
   /** Call this once per {@link #SAMPLE_PERIOD}, with the mean {@code delays} of that period. */
@@ -114,6 +120,7 @@ final class SlowNodeDetector {
     if (!hasLongQueues(conditions.peers())) {
       slowResources.remove(Resource.CPU_STEAL);
     }
+    slowSampleCount = slowResources.isEmpty() ? slowSampleCount / 2 : slowSampleCount + 1;
     Resource severe = findSevereResource(slowResources, delays);
     Resource slow = findCause(slowResources, severe, conditions);
     int severeCount = hasDecreased() ? timing.confirmationCount() : FAST_TIMING.detectionCount();
@@ -151,9 +158,8 @@ final class SlowNodeDetector {
     if (severe != null && !slowResources.contains(Resource.CPU_STEAL)) {
       return severe;
     }
-    boolean loaded = conditions.busy() || conditions.excessLeaders();
     return slowResources.stream()
-        .filter(resource -> !loaded || !followsLoad(resource))
+        .filter(resource -> !conditions.busy() || !followsLoad(resource))
         .findFirst()
         .orElse(null);
   }

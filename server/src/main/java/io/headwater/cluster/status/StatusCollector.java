@@ -146,12 +146,12 @@ public final class StatusCollector {
     }
     if (writeCheck.isDone()) {
       writeCheck =
-          sampleTakeoverStatuses()
+          callPartitions(GET_STATUS, STATUS_TIMEOUT)
               .thenApply(
                   results ->
                       results.errors().isEmpty()
                           && results.values().values().stream()
-                              .allMatch(status -> status.replication().acceptingWrites()));
+                              .allMatch(ReplicationStatus::acceptingWrites));
     }
     return writeCheck;
   }

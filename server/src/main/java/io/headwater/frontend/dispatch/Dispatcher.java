@@ -20,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches the work of all connections of one event loop. A turn runs after the loop has read its
  * sockets: it takes all completions, makes one submission per partition and path, and flushes each
- * connection once.
+ * connection once. A long turn leaves the rest to the next one, because the thread may also run
+ * consensus.
  */
 public final class Dispatcher implements ConnectionLoop {
+  private static final Duration MAX_TURN_DURATION = Duration.ofMillis(20);
+
+  /** A submission runs its cached reads, each of which may take 0.1 ms. */
+  private static final int MAX_QUEUES_PER_SUBMISSION = 512;
+
   final NodeServices node;
   private final Scheduler scheduler;
   private final StallDetector stallDetector;
@@ -173,13 +179,30 @@ public final class Dispatcher implements ConnectionLoop {
       finishCompletedBatches();
       while (!readyQueues.isEmpty() || !turnSteps.isEmpty()) {
         dispatchQueues();
-        for (int count = turnSteps.size(); count > 0; count--) {
-          turnSteps.removeFirst().run();
+        if (!tryRunSteps()) {
+          // Unlike an executed task, a timer lets the loop read its sockets first.
+          turnScheduled.set(true);
+          schedule(Duration.ZERO, turnTask);
+          break;
         }
       }
     } finally {
       inTurn = false;
     }
+  }
+
+  /** Runs the current steps, but at least one. Returns false if the turn must end. */
+  private boolean tryRunSteps() {
+    int count = turnSteps.size();
+    do {
+      if (count > 0) {
+        turnSteps.removeFirst().run();
+      }
+      if (node.clock().getNanoTime() - turnNanos > MAX_TURN_DURATION.toNanos()) {
+        return false;
+      }
+    } while (--count > 0);
+    return true;
   }
 
   private void finishCompletedBatches() {
@@ -200,7 +223,7 @@ public final class Dispatcher implements ConnectionLoop {
       return;
     }
     Topology topology = node.getTopology();
-    while (!readyQueues.isEmpty()) {
+    for (int count = 0; count < MAX_QUEUES_PER_SUBMISSION && !readyQueues.isEmpty(); count++) {
       SlotQueue queue = readyQueues.removeFirst();
       queue.ready = false;
       queue.dispatchTasks(topology);

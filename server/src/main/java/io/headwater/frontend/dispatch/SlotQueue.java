@@ -51,6 +51,9 @@ final class SlotQueue {
   private @Nullable RequestBatch firstBatch;
   private @Nullable RequestBatch lastBatch;
 
+  /** Since when the tasks lack an elected leader; null until one is refused for that reason. */
+  private @Nullable Long leaderlessNanos;
+
   SlotQueue(TaskRouter router, int slot) {
     this.router = router;
     connection = router.connection;
@@ -139,13 +142,14 @@ final class SlotQueue {
         }
         case LOCAL -> error = admitTask(routed, Routing.getPartition(topology, slot));
         case READ_ONLY -> error = formatFailure(Failure.READ_ONLY);
-        case NO_LEADER ->
+        case NO_LEADER -> {
+          if (hasWaitedForLeader(routed, Routing.getPartition(topology, slot))) {
             error =
-                holdUntilTimeout(
-                    routed,
-                    node.limits().holdTimeout(),
-                    formatFailure(
-                        node.service().isLoading() ? Failure.LOADING : Failure.UNAVAILABLE));
+                formatFailure(node.service().isLoading() ? Failure.LOADING : Failure.UNAVAILABLE);
+          } else {
+            holdTask(routed);
+          }
+        }
         case REDIRECT -> {
           error = Routing.formatRedirect(topology, slot);
           node.metrics().addCount(Counter.REDIRECTS, 1);
@@ -229,7 +233,9 @@ final class SlotQueue {
     if (routed.failure != null) {
       RetryPolicy policy = RetryPolicy.selectPolicy(routed.failure, node.limits());
       timeout = policy.getTimeout(node.limits());
-      if (hasWaitedFor(routed, timeout)) {
+      if (routed.failure == Failure.NOT_LEADER
+          ? hasWaitedForLeader(routed, partition)
+          : hasWaitedFor(routed, timeout)) {
         return formatFailure(policy.getTimeoutFailure(routed.failure));
       }
     }
@@ -270,6 +276,21 @@ final class SlotQueue {
 
   private boolean hasWaitedFor(RoutedTask routed, Duration duration) {
     return node.clock().getNanoTime() - routed.request.getReceivedNanos() > duration.toNanos();
+  }
+
+  /**
+   * Returns whether the partition has had no Raft leader for {@code clients.hold_timeout} of the
+   * task's wait. Neither time in a queue nor a handover between busy nodes counts toward that.
+   */
+  private boolean hasWaitedForLeader(RoutedTask routed, int partition) {
+    long nowNanos = node.clock().getNanoTime();
+    if (leaderlessNanos == null
+        || (node.service().hasElectedLeader(partition) && !node.service().isLoading())) {
+      leaderlessNanos = nowNanos;
+    }
+    Duration timeout = node.limits().holdTimeout();
+    return (nowNanos - leaderlessNanos > timeout.toNanos() && hasWaitedFor(routed, timeout))
+        || hasWaitedFor(routed, RetryPolicy.RETRY_LONGER.getTimeout(node.limits()));
   }
 
   private void holdTask(RoutedTask routed) {
@@ -320,6 +341,7 @@ final class SlotQueue {
   }
 
   private void finishSuccessfulBatch(RequestBatch batch) {
+    leaderlessNanos = null;
     dispatcher.slotTraffic.recordExecution(slot, batch.executionNanos);
     for (int index = 0; index < batch.tasks.size(); index++) {
       RoutedTask routed = batch.tasks.get(index);

@@ -22,6 +22,8 @@ public enum CostClass {
   LARGE(4 * WorkMeter.SHARED_THREAD_UNITS, Kind.SHORT_REQUEST),
   /** For any amount of work and little memory. */
   SLOW(WorkMeter.UNLIMITED_UNITS, Kind.MEDIUM_REQUEST),
+  /** For about a second of work on a large collection, which must not wait for one of a minute. */
+  MODERATE(32 * WorkMeter.SHARED_THREAD_UNITS, Kind.MODERATE_REQUEST),
   UNLIMITED(WorkMeter.UNLIMITED_UNITS, Kind.LARGE_REQUEST);
 
   private final long maxWorkUnits;
@@ -66,9 +68,11 @@ public enum CostClass {
    * Returns the cost class for an operation that has exceeded the limit on work, or else on memory.
    */
   public CostClass selectNextClass(boolean workExceeded) {
-    if (workExceeded) {
-      return SLOW;
-    }
-    return this == READ_POOL || this == SCRIPT ? LARGE : UNLIMITED;
+    return switch (this) {
+      case EVENT_LOOP, READ_POOL, SCRIPT -> workExceeded ? SLOW : LARGE;
+      case LARGE -> workExceeded ? SLOW : UNLIMITED;
+      case SLOW -> MODERATE;
+      case MODERATE, UNLIMITED -> UNLIMITED;
+    };
   }
 }

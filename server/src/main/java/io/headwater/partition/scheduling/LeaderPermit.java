@@ -2,42 +2,52 @@ package io.headwater.partition.scheduling;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 
-/** Lets one leader of a node at a time do a kind of work. Thread-safe. */
+/** Lets few leaders of a node, or few of their jobs, do a kind of work at a time. Thread-safe. */
 public final class LeaderPermit {
-  private record Request(LeaderScheduler leader, Runnable task) {}
+  private record Request(LeaderScheduler leader, Object owner, Runnable task) {}
 
+  private final int maxHolderCount;
   private final Deque<Request> requests = new ArrayDeque<>();
-  private @Nullable LeaderScheduler holder;
+  private final Set<Object> holders = new HashSet<>();
+
+  LeaderPermit(int maxHolderCount) {
+    this.maxHolderCount = maxHolderCount;
+  }
+
+  public int getMaxHolderCount() {
+    return maxHolderCount;
+  }
 
   public synchronized boolean tryAcquire(LeaderScheduler leader) {
-    if (holder != null) {
-      return false;
-    }
-    holder = leader;
-    return true;
+    return holders.size() < maxHolderCount && holders.add(leader);
   }
 
   /** Runs {@code task} as a task of {@code leader} once it holds the permit. */
-  public synchronized void acquirePermit(LeaderScheduler leader, Runnable task) {
-    requests.add(new Request(leader, task));
+  public void acquirePermit(LeaderScheduler leader, Runnable task) {
+    acquirePermit(leader, leader, task);
+  }
+
+  /** Runs {@code task} as a task of {@code leader} once {@code owner} holds the permit. */
+  public synchronized void acquirePermit(LeaderScheduler leader, Object owner, Runnable task) {
+    requests.add(new Request(leader, owner, task));
     grantPermit();
   }
 
-  /** Releases the permit if {@code leader} holds it, and withdraws its request. */
-  public synchronized void releasePermit(LeaderScheduler leader) {
-    requests.removeIf(request -> request.leader.equals(leader));
-    if (leader.equals(holder)) {
-      holder = null;
+  /** Releases the permit if {@code owner} holds it, and withdraws its request. */
+  public synchronized void releasePermit(Object owner) {
+    requests.removeIf(request -> request.owner.equals(owner));
+    if (holders.remove(owner)) {
       grantPermit();
     }
   }
 
   private void grantPermit() {
-    if (holder == null && !requests.isEmpty()) {
+    if (holders.size() < maxHolderCount && !requests.isEmpty()) {
       Request request = requests.remove();
-      holder = request.leader;
+      holders.add(request.owner);
       request.leader.execute(request.task);
     }
   }

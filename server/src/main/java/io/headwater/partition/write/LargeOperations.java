@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes write operations with large inputs or a high cost on the read pool, so that the
  * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
- * order and the inputs unchanged. A node holds one such result at a time per {@link CostClass}.
+ * order and the inputs unchanged. A node holds few such results at a time per {@link CostClass}.
  */
 final class LargeOperations {
   static final int MIN_INPUT_BYTES = 1 << 20;
@@ -58,7 +58,7 @@ final class LargeOperations {
   private final PartitionLeader leader;
   private final Consumer<List<Operation>> resumeOperations;
 
-  /** At most one per cost class. */
+  /** At most as many per cost class as that has permits. */
   private final List<Execution> executions = new ArrayList<>();
 
   /** The operations that wait for a cost class or a slot, in order of arrival. */
@@ -191,7 +191,8 @@ final class LargeOperations {
   }
 
   private void enterCostClass(Operation operation, CostClass costClass) {
-    if (executions.stream().anyMatch(execution -> execution.costClass == costClass)) {
+    if (executions.stream().filter(execution -> execution.costClass == costClass).count()
+        >= getPermit(costClass).getMaxHolderCount()) {
       deferOperation(operation);
     } else {
       operation.onDeferred();
@@ -211,7 +212,8 @@ final class LargeOperations {
 
   private void requestPermit(Execution execution) {
     blockSlots(execution.operation);
-    getPermit(execution).acquirePermit(leader.getScheduler(), () -> startExecution(execution));
+    getPermit(execution.costClass)
+        .acquirePermit(leader.getScheduler(), execution, () -> startExecution(execution));
   }
 
   private void removeExecution(Execution execution) {
@@ -224,11 +226,11 @@ final class LargeOperations {
       leader.getPendingState().closeReads(execution.reads);
       execution.reads = null;
     }
-    getPermit(execution).releasePermit(leader.getScheduler());
+    getPermit(execution.costClass).releasePermit(execution);
   }
 
-  private LeaderPermit getPermit(Execution execution) {
-    return leader.getReplica().getContext().permits().getClassPermits(execution.costClass).write();
+  private LeaderPermit getPermit(CostClass costClass) {
+    return leader.getReplica().getContext().permits().getClassPermits(costClass).write();
   }
 
   private void blockSlots(Operation operation) {

@@ -72,7 +72,7 @@ public final class WritePipeline {
 
   public void submitOperations(List<? extends Operation> operations) {
     if (closing || waitingOperations.size() >= MAX_WAITING_OPERATIONS) {
-      Operation.failOperations(operations, closing ? Failure.UNAVAILABLE : Failure.OVERLOADED);
+      Operation.failOperations(operations, closing ? Failure.NOT_LEADER : Failure.OVERLOADED);
       return;
     }
     waitingOperations.addAll(operations);

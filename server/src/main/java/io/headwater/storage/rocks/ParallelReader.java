@@ -4,9 +4,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,16 +32,21 @@ final class ParallelReader implements AutoCloseable {
   private static final int MAX_THREAD_COUNT = 32;
   private static final int MAX_THREADS_PER_BATCH = 8;
 
-  private final ExecutorService executor =
+  /** A dropped prefetch would block a partition's worker instead, so reads wait for a thread. */
+  private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
-          0,
+          MAX_THREAD_COUNT,
           MAX_THREAD_COUNT,
           1,
           TimeUnit.MINUTES,
-          new SynchronousQueue<>(),
+          new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("storage-read-", 0).daemon().factory());
 
   private volatile double deviceReadShare;
+
+  ParallelReader() {
+    executor.allowCoreThreadTimeOut(true);
+  }
 
   /** See {@link Engine#isReadingFromDevice}. */
   boolean isReadingFromDevice() {
@@ -110,7 +114,7 @@ final class ParallelReader implements AutoCloseable {
       unfinishedCount = new AtomicInteger(endIndex - startIndex);
     }
 
-    /** Returns the number of workers that found a free thread. */
+    /** Returns the number of workers that were submitted. */
     int startWorkers(int maxCount) {
       int count = 0;
       try {
@@ -118,7 +122,7 @@ final class ParallelReader implements AutoCloseable {
           executor.execute(this::runRemainingReads);
         }
       } catch (RejectedExecutionException exception) {
-        // Every thread is busy.
+        // The reader is closed.
       }
       return count;
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.storage.DamagedDataException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
@@ -32,6 +34,27 @@ class ParallelReaderTest {
           callCounts[index]++;
         });
     assertThat(callCounts).containsOnly(1);
+  }
+
+  @Test
+  void prefetchWaitsForAThreadInsteadOfBeingDropped() {
+    var deviceAnswer = new CompletableFuture<Void>();
+    var readCount = new AtomicInteger();
+    var prefetches = new CompletableFuture<?>[100];
+    for (int index = 0; index < prefetches.length; index++) {
+      prefetches[index] =
+          reader.startReads(
+              1,
+              _ -> {
+                deviceAnswer.join();
+                readCount.incrementAndGet();
+              });
+    }
+
+    deviceAnswer.complete(null);
+
+    CompletableFuture.allOf(prefetches).join();
+    assertThat(readCount).hasValue(prefetches.length);
   }
 
   @Test
