@@ -1,4 +1,4 @@
-# Bug 440: a cancelled `lost-writes apply --overwrite` replaces a later write (a stated limit)
+# Bug 440: a cancelled `lost-writes apply --overwrite` replaces a later write (fixed later, as [bug 711](711-late-overwrite.md))
 
 - **Found by** a review of the fix of bug 371, and confirmed in the simulator only.
 - **Symptom.** The link stalls with a page on it, and the command is cancelled. A client writes the key at the source, and the link recovers before its connection times out. The page then replaces that write.

@@ -49,7 +49,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. It accepts an absence if the site has held, while it served nothing, a delete that follows its last answer. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
 | 11 | | The list of a site that has lost its disks, and what a `sink reset` replaces | *Model.* The list was on those disks, and a reset is defined to list nothing. |
-| 12 | | A lost delete of which the site has no tombstone, if tombstones exceeded their bound, or the run had either event and all other members may have confirmed it | Deletes are unbounded and `replication.tombstone_max_bytes` is not, so some must be forgotten. Below the bound, a tombstone is purged only once all members have it, and then only those events can lose it. The key is still quarantined if it was shown (row 1), and lies in the window. |
+| 12 | | A site's own expiry of a record that the new state reflects | No client has written it ([bug 609](../bugs/609-expiry-listed-as-lost-write.md)). Until [bug 710](../bugs/710-purged-delete-not-listed.md), this row exempted lost deletes without a tombstone. |
 | 13 | | A row that `discard` may have removed, or `apply` if some other branch has its record or the site has that write again | The operator has resolved it. |
 | 13a | | A row for a write that is not lost, if the site had received it and its source was rolled back later | The source's disks lack the sink's confirmation, and a rollback without a marker could have reassigned that version. The list is too long, and nothing is lost. |
 | 14 | `LossWithinReportedWindow` | A missing window for an epoch that is no ancestor, if it or the promotion had no majority, or if the run had either event together with a changed or emptied member; not once its intact source has answered | *Model.* No answering site need know the epoch. A window that *is* reported is always checked. |

@@ -162,11 +162,19 @@ final class LostWritesCommand {
     @Option(names = "--yes", description = "Confirm the writes to the current source.")
     boolean confirmed;
 
-    @Option(names = "--overwrite", description = "Also replace keys that have changed since.")
+    @Option(
+        names = "--overwrite",
+        description =
+            "Also replace keys that have changed since, and collections whole. Prints them first, also without --yes.")
     boolean overwrite;
 
     @Override
     public Integer call() throws IOException {
+      if (overwrite) {
+        PrintWriter errors = spec.commandLine().getErr();
+        errors.print(formatPreview(runOperation("/v1/lost-writes/preview", createSelection())));
+        errors.flush();
+      }
       JsonNode result =
           runOperation(
               "/v1/lost-writes/apply",
@@ -185,6 +193,45 @@ final class LostWritesCommand {
       return result.path("conflict_count").asLong() + result.path("refused_count").asLong() > 0
           ? ExitCode.SOFTWARE
           : checkSelection(result.path("applied_count").asLong());
+    }
+
+    private static String formatPreview(JsonNode preview) {
+      long keyCount = preview.path("key_count").asLong();
+      long collectionCount = preview.path("collection_count").asLong();
+      var text =
+          new StringBuilder(
+              String.format(
+                  Locale.ROOT, "Keys whose newer state --overwrite replaces: %,d.%n", keyCount));
+      if (collectionCount > 0) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "Collections among them, which lose every newer change of any member: %,d.%n",
+                collectionCount));
+      }
+      JsonNode listedKeys = preview.path("largest_keys");
+      for (JsonNode key : listedKeys) {
+        text.append(
+            "  %s: %s -> %s%n"
+                .formatted(
+                    key.path("key").asText(),
+                    formatValue(key.path("current")),
+                    formatValue(key.path("lost"))));
+      }
+      if (keyCount > listedKeys.size()) {
+        text.append(String.format(Locale.ROOT, "  and %,d more%n", keyCount - listedKeys.size()));
+      }
+      return text.toString();
+    }
+
+    private static String formatValue(JsonNode value) {
+      String type = value.path("type").asText();
+      long size = value.path("size").asLong();
+      return switch (type) {
+        case "none" -> "absent";
+        case "string" -> String.format(Locale.ROOT, "string of %,d bytes", size);
+        default -> String.format(Locale.ROOT, "whole %s of %,d members", type, size);
+      };
     }
 
     private static String formatResult(JsonNode result) {

@@ -258,6 +258,10 @@ final class AdminApi {
                     options.findString("cursor"))
                 .thenApply(LostWriteExport::convertPage));
     addOperation(
+        "/v1/lost-writes/preview",
+        List.of("epoch", "keys"),
+        options -> operations.previewOverwrite(options.getWriteSelection()));
+    addOperation(
         "/v1/lost-writes/apply",
         List.of("yes", "overwrite", "epoch", "keys"),
         options -> {

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.partition.log.PartitionRole;
+import io.headwater.record.Version;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
@@ -11,6 +12,7 @@ import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.lostwrites.LostWriteMigration;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.lostwrites.LostWriteRestore;
+import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.session.SessionScope;
@@ -182,12 +184,27 @@ final class LostWriteRequests {
         });
   }
 
+  void previewOverwrite(WriteSelection selection, CompletableFuture<OverwritePreview> result) {
+    submitRequest(
+        result,
+        () -> {
+          requireCompleteList(selection);
+          UnresolvedWriteTable.readGroups(
+              context,
+              selectIncidents(selection, incident -> isApplicable(incident, selection)),
+              selection,
+              OverwritePreview::computePreview,
+              result::complete);
+        });
+  }
+
   void applyWrites(
       long commandId,
       WriteSelection selection,
       boolean overwrite,
       CompletableFuture<ApplyResult> result) {
     beginChange(result);
+    Version startPosition = context.getAppliedState().position();
     submitRequest(
         result,
         () -> {
@@ -210,6 +227,7 @@ final class LostWriteRequests {
                         groups,
                         selection.keys().isEmpty(),
                         overwrite,
+                        startPosition,
                         result);
                 resumeRestore();
               });

@@ -140,6 +140,11 @@ final class PartitionReplicator implements LeaderListener {
   }
 
   @Override
+  public boolean mayMarkExpiry() {
+    return context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5;
+  }
+
+  @Override
   public void onEntriesApplied() {
     repairFinisher.advanceRepairs();
     advanceRole();

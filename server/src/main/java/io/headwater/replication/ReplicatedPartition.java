@@ -11,6 +11,7 @@ import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplicationStatus;
@@ -211,6 +212,12 @@ public final class ReplicatedPartition implements ReplicationControl {
   public CompletableFuture<Long> findLastIncidentEpoch() {
     return submitRequest(
         (leading, result) -> leading.getLostWrites().findLastIncidentEpoch(result));
+  }
+
+  @Override
+  public CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection) {
+    return submitRequest(
+        (leading, result) -> leading.getLostWrites().previewOverwrite(selection, result));
   }
 
   @Override

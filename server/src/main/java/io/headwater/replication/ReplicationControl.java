@@ -6,6 +6,7 @@ import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -97,6 +98,9 @@ public interface ReplicationControl {
 
   /** Returns {@code Incidents#findLastEpoch}, once the partition has listed all lost writes. */
   CompletableFuture<Long> findLastIncidentEpoch();
+
+  /** Returns what {@link #applyLostWrites} would replace with {@code overwrite}. */
+  CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection);
 
   /** Forgets the selected lost writes and conflicts, and releases their keys from quarantine. */
   CompletableFuture<DiscardResult> discardUnresolvedWrites(

@@ -59,8 +59,7 @@ class CancelledApplyTest {
 
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "true, 2"})
-  void cancelledApplyReplacesALaterWriteOnlyByAnOverwriteInFlight(
-      boolean overwrite, int delaySeconds) {
+  void cancelledApplyKeepsALaterWrite(boolean overwrite, int delaySeconds) {
     loseWrite();
     sites.deployment.cutSite("a");
     cancelApplyAfterOneSecond(overwrite);
@@ -70,14 +69,35 @@ class CancelledApplyTest {
     sites.deployment.network.healAll();
     sites.runForSeconds(10);
 
-    // A sent page can arrive until its connection has timed out (docs/reference/limits.md).
-    assertThat(sites.readKeys("b", "key"))
-        .containsExactly(overwrite && delaySeconds == 0 ? "lost" : "later");
+    assertThat(sites.readKeys("b", "key")).containsExactly("later");
   }
 
-  /** Every write during the apply is newer than what the former source has acknowledged. */
+  /** The first lost write fills a page, so the second is sent after the later write has arrived. */
+  @ParameterizedTest
+  @ValueSource(strings = {"key=later", "key"})
+  void overwriteKeepsAWriteThatFollowsItsStartUntilItIsRepeated(String laterWrite) {
+    sites.cutSites("a");
+    sites.writeKeys("a", "first=" + "v".repeat(1 << 20));
+    sites.writeKeys("a", "key=lost");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "first=earlier", "key=earlier");
+    sites.healLinks("b");
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, false).conflictCount()).isEqualTo(2);
+    sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(500), Duration.ZERO);
+
+    var result = partition.applyLostWrites(1, WriteSelection.DEFAULT, /* overwrite= */ true);
+    sites.writeKeys("b", laterWrite);
+
+    assertThat(sites.deployment.awaitResult(result)).isEqualTo(new ApplyResult(1, 1, 0, 0));
+    assertThat(sites.readKeys("b", "key")).doesNotContain("lost").hasSize(1);
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, true))
+        .isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(sites.readKeys("b", "key")).containsExactly("lost");
+  }
+
+  /** Every write during the apply is newer than what the former source had at its start. */
   @Test
-  void overwriteAppliesALostWriteToABusyKey() {
+  void overwriteKeepsALostWriteOfABusyKeyUntilItsWritersPause() {
     loseWrite();
     sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(20), Duration.ZERO);
 
@@ -86,7 +106,10 @@ class CancelledApplyTest {
       sites.writeKeys("b", "key=" + writeCount);
     }
 
-    assertThat(result.join().appliedCount()).isOne();
+    assertThat(result.join()).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    sites.runForSeconds(1);
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, true))
+        .isEqualTo(new ApplyResult(1, 0, 0, 0));
   }
 
   private void loseWrite() {

@@ -59,6 +59,23 @@ class LostWriteListTest {
   }
 
   @Test
+  void listsAPurgedDeleteOfAKeyThatTheSourceHasChangedAsUncertain() {
+    var sites = new TakeoverScript("tombstone_max_bytes = \"1B\"");
+    sites.writeKeys("a", "session=token");
+    sites.waitUntilStreaming("a");
+    sites.cutSites("a");
+    sites.writeKeys("a", "session");
+    sites.promoteIsolatedSite("b");
+    sites.runTransaction("b", "EXPIRE session 3600");
+    sites.healLinks("b");
+
+    assertThat(sites.listLostKeys("a")).containsExactly("session");
+    assertThat(sites.listWrites("a", LOST).getFirst().uncertain()).isTrue();
+    assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(0, 0, 1, 0));
+    assertThat(sites.runTransaction("a", "GET session")).isEqualTo("token");
+  }
+
+  @Test
   void resetOfARecreatedSourceListsItsWrites() {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "key=old");

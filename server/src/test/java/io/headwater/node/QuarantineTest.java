@@ -171,7 +171,7 @@ class QuarantineTest {
     assertThat(sites.listWrites("c", LOST))
         .extracting(write -> new String(write.key(), UTF_8), UnresolvedWrite::uncertain)
         .containsExactlyInAnyOrder(tuple("deleted", false), tuple("recreated", true));
-    assertThat(sites.listGroups("a", LOST)).containsExactly("deleted");
+    assertThat(sites.listGroups("a", LOST)).containsExactly("deleted", "recreated");
     assertThat(sites.readKeys("c", "kept")).containsExactly("6");
 
     assertThat(applyAtSink(true)).isEqualTo(new ApplyResult(1, 0, 1, 0));

@@ -11,6 +11,7 @@ import io.headwater.config.Address;
 import io.headwater.node.TakeoverScript.Backup;
 import io.headwater.record.Key;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.util.HexFormat;
 import java.util.List;
@@ -112,7 +113,7 @@ class RestoreBesideFormerSourceTest {
     sites.waitUntilStreaming("b");
 
     assertThat(sites.runTransaction("b", "GET item")).isEqualTo("1");
-    assertThat(sites.listLostKeys("a")).containsExactly("item");
+    assertThat(sites.listLostKeys("a")).isEmpty();
   }
 
   @ParameterizedTest
@@ -145,9 +146,10 @@ class RestoreBesideFormerSourceTest {
     sites.waitUntilStreaming(restoredSite);
 
     assertThat(sites.readKeys(restoredSite, "item")).containsExactly("1");
-    // Without its tombstone, the expiry is no known write.
-    assertThat(sites.listLostKeys(formerSource))
-        .isEqualTo(settings.isEmpty() ? List.of("item") : List.of());
+    // Without its tombstone, the expiry cannot be told from the delete of a client.
+    assertThat(sites.listWrites(formerSource, LOST))
+        .extracting(UnresolvedWrite::uncertain)
+        .isEqualTo(settings.isEmpty() ? List.of() : List.of(true));
   }
 
   @Test

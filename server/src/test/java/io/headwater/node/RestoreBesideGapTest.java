@@ -279,6 +279,7 @@ class RestoreBesideGapTest {
     sites.deployment.network.heal(List.of("b-1"), List.of("c-1"));
     crashSourceWhen("b", () -> sites.runTransaction("c", "TTL {t}item").equals(":-1"));
     assertThat(getState("c").coverage.hasGap()).isTrue();
+    assertThat(sites.runTransaction("a", "EXPIRE {t}item 1")).isEqualTo(":1");
     sites.runForSeconds(100);
     sites.deployment.crashNode("a-1");
 
@@ -474,7 +475,7 @@ class RestoreBesideGapTest {
     assertThat(sites.readKeys("c", "{t}owner")).containsExactly("1");
     assertThat(sites.readKeys("c", "{t}first", "{t}second")).containsExactly("1", "1");
     assertThat(sites.listLostKeys("a"))
-        .isEqualTo(hasLostTransaction ? List.of("{t}item", "{t}owner") : List.of("{t}item"));
+        .isEqualTo(hasLostTransaction ? List.of("{t}item", "{t}owner") : List.of());
   }
 
   @ParameterizedTest

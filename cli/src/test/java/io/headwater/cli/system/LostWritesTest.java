@@ -118,6 +118,40 @@ class LostWritesTest {
   }
 
   @Test
+  void overwriteStatesWhatItReplacesBeforeItIsConfirmed() throws IOException {
+    deployment.start(2, 1, "--set=cluster.partition_count=4");
+    sendCommands(SOURCE, List.of("ZADD board 1 ann"));
+    awaitCondition().until(() -> deployment.getSiteStatus(TARGET).path("key_count").asInt() == 1);
+    deployment.runLocal("link", "cut", "--reset");
+    deployment.runAdmin(TARGET, "promote", "--yes").assertSuccess();
+    sendCommands(SOURCE, List.of("ZADD board 2 bob", "SET motto old", "SET unchanged v"));
+    sendCommands(TARGET, List.of("ZADD board 3 cat 4 dan"));
+    deployment.runLocal("link", "heal");
+    awaitLostWriteCount(3);
+    sendCommands(TARGET, List.of("SET motto newer"));
+    awaitCondition().until(() -> "newer".equals(readKey(SOURCE, "motto")));
+    List<String> statement =
+        List.of(
+            "Keys whose newer state --overwrite replaces: 2.",
+            "Collections among them, which lose every newer change of any member: 1.",
+            "  board: whole zset of 3 members -> whole zset of 2 members",
+            "  motto: string of 5 bytes -> string of 3 bytes");
+
+    CommandResult refused = deployment.runAdmin(SOURCE, "lost-writes", "apply", "--overwrite");
+
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.errors().lines()).containsSequence(statement);
+    assertThat(readKey(TARGET, "motto")).isEqualTo("newer");
+
+    CommandResult applied =
+        deployment.runAdmin(SOURCE, "lost-writes", "apply", "--overwrite", "--yes", "--json");
+
+    assertThat(applied.errors().lines()).containsExactlyElementsOf(statement);
+    assertThat(applied.parseOutput().required("applied_count").asInt()).isEqualTo(3);
+    assertThat(readKey(TARGET, "motto")).isEqualTo("old");
+  }
+
+  @Test
   void sinkRefusesTheKeysThatAForcedPromotionLacksUntilTheyAreResolved() throws IOException {
     String sink = "site-c";
     deployment.start(3, 1, "--set=cluster.partition_count=4");

@@ -13,6 +13,7 @@ import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
+import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.util.Collections;
@@ -51,6 +52,8 @@ public final class LostWriteOperations {
       new Procedure<>("check_lost_write_change", CheckRequest.class, Boolean.class);
   private static final Procedure<Boolean, Long> FIND_LAST_INCIDENT =
       new Procedure<>("find_last_incident", Boolean.class, Long.class);
+  private static final Procedure<WriteSelection, OverwritePreview> PREVIEW =
+      new Procedure<>("preview_overwrite", WriteSelection.class, OverwritePreview.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
       new Procedure<>(
           "apply_lost_write_groups",
@@ -93,6 +96,8 @@ public final class LostWriteOperations {
                 .checkLostWriteChange(requireSameSource(scope, documents.get())));
     server.registerProcedure(
         FIND_LAST_INCIDENT, (partition, _) -> controls.apply(partition).findLastIncidentEpoch());
+    server.registerProcedure(
+        PREVIEW, (partition, selection) -> controls.apply(partition).previewOverwrite(selection));
     server.registerProcedure(
         APPLY,
         (partition, request) ->
@@ -164,6 +169,19 @@ public final class LostWriteOperations {
                         new ApplyRequest(
                             commandId, new CheckRequest(scope.startEpoch, selected), overwrite)),
         ApplyResult::addResult);
+  }
+
+  /** See {@link ReplicationControl#previewOverwrite}. */
+  public CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection) {
+    return context.runOperation(
+        () ->
+            selectIncident(selection)
+                .thenCompose(selected -> calls.awaitLeaders(PREVIEW, selected, getPartitions()))
+                .thenApply(
+                    results ->
+                        results.requireAll().stream()
+                            .reduce(OverwritePreview::addPreview)
+                            .orElseThrow()));
   }
 
   /** A partition that has not diverged in the site's last incident knows only an earlier one. */

@@ -4,9 +4,17 @@ import io.headwater.cluster.model.Candidacy;
 import io.headwater.cluster.sites.PromotionQuorum;
 import io.headwater.cluster.sites.SiteAnswer;
 import io.headwater.record.Epochs;
+import io.headwater.replication.protocol.HistoryPosition;
+import io.headwater.replication.protocol.SlotGroupMap;
+import io.headwater.replication.takeover.DonorSelection;
+import io.headwater.replication.takeover.PartitionAnswer;
+import io.headwater.replication.takeover.PromotionRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +46,12 @@ record RestoreQuorum(
     ignoredSites.forEach(expectedSites::remove);
     List<String> missingSites = expectedSites.stream().filter(this::isMissing).toList();
     if (missingSites.isEmpty()) {
-      return quorum.findRefusal(
-          epoch,
-          Candidacy.Kind.RESTORE,
-          quorum.listAnsweringSites().stream().filter(expectedSites::contains).toList());
+      PromotionQuorum.Refusal refusal =
+          quorum.findRefusal(
+              epoch,
+              Candidacy.Kind.RESTORE,
+              quorum.listAnsweringSites().stream().filter(expectedSites::contains).toList());
+      return refusal != null ? refusal : findRollback(epoch);
     }
     return new PromotionQuorum.Refusal(
         "%s. A missing site may have served newer values than the backup holds. Bring it back and repeat the command, or add %s: those writes then become lost writes, and that site answers DIVERGED for their keys until `lost-writes apply` or `discard`"
@@ -58,6 +68,52 @@ record RestoreQuorum(
                     .map(site -> "--ignore-site " + site)
                     .collect(Collectors.joining(" "))),
         /* lacksSites= */ true);
+  }
+
+  /** Refuses a backup that would replace what a sink has served only because its epoch is later. */
+  private PromotionQuorum.@Nullable Refusal findRollback(long epoch) {
+    PromotionRequest request = quorum.createRequest(epoch, Candidacy.Kind.RESTORE);
+    for (int partition : Objects.requireNonNull(answers.get(candidate)).partitions().keySet()) {
+      String sink = findRolledBackSink(request, quorum.getAnswers(partition));
+      if (sink != null) {
+        return new PromotionQuorum.Refusal(
+            "the backup is from an epoch that no other site has followed, as after a drill, and lacks values of partition %d that %s has served. Promote %2$s instead, or add --force: those values then become lost writes, and %2$s answers DIVERGED for their keys until `lost-writes apply` or `discard`"
+                .formatted(partition, sink),
+            /* lacksSites= */ false);
+      }
+    }
+    return null;
+  }
+
+  /** If another site holds the backup's epoch too, its promotion has made the decision already. */
+  private @Nullable String findRolledBackSink(
+      PromotionRequest request, SortedMap<String, PartitionAnswer> partitionAnswers) {
+    PartitionAnswer own = partitionAnswers.get(candidate);
+    if (own == null
+        || !own.learner()
+        || !(DonorSelection.selectDonors(request, partitionAnswers)
+            instanceof DonorSelection.Choice choice)) {
+      return null;
+    }
+    SortedMap<String, PartitionAnswer> others = new TreeMap<>(partitionAnswers);
+    others.remove(candidate);
+    others
+        .values()
+        .removeIf(answer -> answer.history().getRootEpoch() != choice.history().getRootEpoch());
+    for (int slotGroup : SlotGroupMap.listSlotGroups().toArray()) {
+      HistoryPosition fork = choice.forks().getValue(slotGroup);
+      if (others.values().stream()
+          .anyMatch(answer -> answer.history().findFirstBranch(fork.getEpoch()) != null)) {
+        continue;
+      }
+      for (Map.Entry<String, PartitionAnswer> other : others.entrySet()) {
+        HistoryPosition shown = other.getValue().groups().getValue(slotGroup).shownPosition();
+        if (!choice.history().containsPosition(slotGroup, fork, shown)) {
+          return other.getKey();
+        }
+      }
+    }
+    return null;
   }
 
   /**

@@ -12,6 +12,8 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.RecordHash;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.runtime.HeapBudget;
 import io.headwater.storage.KeyWrite;
@@ -20,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,21 +87,43 @@ public final class EntryBuilder {
   public void writeRecord(
       Key key, byte @Nullable [] record, byte @Nullable [] delta, boolean transactional) {
     Version version = pending.getState().position().getNext();
+    queueChange(
+        key,
+        KeyState.createState(
+            key, version, computeLastTransaction(key, version, transactional), record),
+        delta,
+        record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
+  }
 
+  /** Like {@link #writeRecord}, for the tombstone of a record that has expired. */
+  public void writeExpiry(Key key, boolean transactional) {
+    Version version = pending.getState().position().getNext();
+    var tombstone =
+        new KeyMetadata(
+            version,
+            computeLastTransaction(key, version, transactional),
+            RecordHash.ZERO,
+            0,
+            Records.NO_EXPIRY,
+            Objects.requireNonNull(pending.getKeyMetadata(key)).version());
+    queueChange(key, new KeyState(tombstone, null), null, null);
+  }
+
+  private Version computeLastTransaction(Key key, Version version, boolean transactional) {
     KeyMetadata replaced = pending.getKeyMetadata(key);
     // A change of a deleted key has no base version that tells a sink whether it has that delete.
     boolean followsTransaction =
         replaced != null
             && replaced.isTombstone()
             && !replaced.lastTransaction().equals(Version.ZERO);
-    Version lastTransaction =
-        KeyMetadata.computeLastTransaction(replaced, version, transactional || followsTransaction);
-    addMutation(
-        key,
-        KeyState.createState(key, version, lastTransaction, record),
-        delta,
-        record == null || delta == null ? null : encodeInflatedDelta(key, record, delta));
-    setState(pending.getState().withPosition(version));
+    return KeyMetadata.computeLastTransaction(
+        replaced, version, transactional || followsTransaction);
+  }
+
+  private void queueChange(
+      Key key, KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
+    addMutation(key, next, delta, inflatedDelta);
+    setState(pending.getState().withPosition(next.metadata().version()));
     queued = true;
   }
 

@@ -1,9 +1,13 @@
 package io.headwater.partition.leader;
 
 import io.headwater.keyspace.Failure;
+import io.headwater.partition.log.KeyMutation;
 import io.headwater.partition.scheduling.LeaderPermits;
 import io.headwater.partition.scheduling.LeaderScheduler;
 import io.headwater.raft.RaftGroup;
+import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
+import io.headwater.record.Version;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,18 @@ public final class PartitionLeader {
 
   public void setAdmissionCheck(Supplier<@Nullable Failure> check) {
     admissionCheck = check;
+  }
+
+  /**
+   * Returns whether {@code key}, which has no evaluated state, may have changed after {@code
+   * version}.
+   */
+  public boolean mayHavePurgedChangeAfter(Key key, Version version) {
+    KeyMutation unappliedPurge = getPendingState().getUnappliedChanges().findNewestMutation(key);
+    KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();
+    return tombstone != null
+        ? tombstone.version().isAfter(version)
+        : replica.getRemovedKeys().mayHaveChangedAfter(key, version);
   }
 
   public long getTerm() {

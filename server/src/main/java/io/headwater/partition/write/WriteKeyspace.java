@@ -7,7 +7,6 @@ import io.headwater.keyspace.WriteSet;
 import io.headwater.partition.leader.KeyStates;
 import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.partition.leader.UnappliedChanges;
-import io.headwater.partition.log.KeyMutation;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -94,12 +93,7 @@ final class WriteKeyspace implements Keyspace {
           ? metadata.version().isAfter(token)
           : !getChangeToken(key).equals(token);
     }
-    KeyMutation unappliedPurge =
-        leader.getPendingState().getUnappliedChanges().findNewestMutation(key);
-    KeyMetadata tombstone = unappliedPurge == null ? null : unappliedPurge.previous();
-    return tombstone != null
-        ? tombstone.version().isAfter(token)
-        : leader.getReplica().getRemovedKeys().mayHaveChangedAfter(key, token);
+    return leader.mayHavePurgedChangeAfter(key, token);
   }
 
   @Override
@@ -260,6 +254,9 @@ final class WriteKeyspace implements Keyspace {
             (key, record) -> {
               if (key.hasSuffix()) {
                 subRows.addSubRow(key, record);
+              } else if (record == null && isOnlyExpired(key) && observer.mayMarkExpiry()) {
+                subRows.observeChange(key, null);
+                leader.getEntryBuilder().writeExpiry(key, transactional);
               } else if (changesRecord(key)) {
                 subRows.observeChange(key, record);
                 leader
@@ -284,6 +281,11 @@ final class WriteKeyspace implements Keyspace {
       accessesSeveralKeys |= lastAccessedKey != null && !lastAccessedKey.equals(key);
       lastAccessedKey = key;
     }
+  }
+
+  /** Returns whether the staged delete of {@code key} is its expiry, and no write of a client. */
+  private boolean isOnlyExpired(Key key) {
+    return expiredKeyIndexes.containsKey(key) && !writes.isWrittenAndDeleted(key);
   }
 
   /** Returns whether the staged {@code key} needs a new version. */

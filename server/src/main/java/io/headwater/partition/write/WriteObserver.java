@@ -9,4 +9,11 @@ public interface WriteObserver {
    * delete that changes nothing is also among the {@link WriteSet#getConfirmedKeys}.
    */
   void observeWrites(WriteSet writes);
+
+  /**
+   * Returns whether the site's {@code cluster_version} lets a tombstone tell that it is an expiry.
+   */
+  default boolean mayMarkExpiry() {
+    return false;
+  }
 }

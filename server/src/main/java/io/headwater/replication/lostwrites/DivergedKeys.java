@@ -36,7 +36,13 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
     // A reader cannot tell an equal record, or another absence, from the one that it has seen.
     boolean regresses = divergence.shownPositionLost() && !Arrays.equals(record, next.record());
     if (published != null && state.isDivergent(slotGroup, published.metadata().version())) {
-      return regresses ? Verdict.QUARANTINE : Verdict.LIST;
+      // The expiry of a record that both histories contain has lost no write of a client.
+      Version expiredVersion = published.metadata().expiredVersion();
+      boolean written = expiredVersion == null || state.isDivergent(slotGroup, expiredVersion);
+      if (regresses) {
+        return Verdict.QUARANTINE;
+      }
+      return written ? Verdict.LIST : Verdict.NONE;
     }
     if (record != null
         || next.record() == null
@@ -44,10 +50,7 @@ public record DivergedKeys(LeaderContext context) implements DivergenceHook {
       return Verdict.NONE;
     }
     // The key is absent, and a lost write may have deleted it without leaving a tombstone.
-    if (regresses) {
-      return Verdict.QUARANTINE;
-    }
-    return existedAtFork(group, next) ? Verdict.LIST : Verdict.NONE;
+    return regresses ? Verdict.QUARANTINE : Verdict.LIST;
   }
 
   /** Returns whether any change of {@code key} lists its {@code published} record. */

@@ -117,7 +117,7 @@ public final class LostWriteReceiver {
     for (int index = 0; index < groups.size(); index++) {
       RestoreGroup group = groups.get(index);
       List<Statement> writes = statements.subList(start, start + group.writeCount());
-      appliedGroups.set(index, applyGroup(group, writes, restore.overwrite()));
+      appliedGroups.set(index, applyGroup(restore, group, writes));
       unconfirmedGroups.set(index, isUnconfirmed(group));
       start += group.writeCount();
     }
@@ -131,7 +131,9 @@ public final class LostWriteReceiver {
   }
 
   /** Returns whether {@code group}, which has {@code writes}, has taken effect, now or earlier. */
-  private boolean applyGroup(RestoreGroup group, List<Statement> writes, boolean overwrite) {
+  private boolean applyGroup(
+      SinkMessage.Restore restore, RestoreGroup group, List<Statement> writes) {
+    boolean overwrite = restore.overwrite();
     ByteWriter keyWriter =
         new ByteWriter()
             .writeString(sinkName)
@@ -152,7 +154,7 @@ public final class LostWriteReceiver {
     } else {
       boolean permitted =
           overwrite
-              ? !isUnconfirmed(group) || writes.stream().allMatch(this::hasBaseRecord)
+              ? mayOverwrite(group, writes, restore.overwriteLimit())
               : !group.superseded()
                   && writes.stream().allMatch(write -> isUnchanged(write, group.fork()));
       if (!permitted) {
@@ -184,6 +186,21 @@ public final class LostWriteReceiver {
         || current.isTombstone()
         || current.version().equals(lostWrite.version())
         || RepeatedWrites.containsWrite(context, lostWrite);
+  }
+
+  private boolean mayOverwrite(
+      RestoreGroup group, List<Statement> writes, @Nullable Version limit) {
+    return (!isUnconfirmed(group) || writes.stream().allMatch(this::hasBaseRecord))
+        && (limit == null
+            || writes.stream()
+                .noneMatch(write -> mayHaveChangedAfter(Statements.getKey(write), limit)));
+  }
+
+  private boolean mayHaveChangedAfter(Key key, Version position) {
+    KeyMetadata current = context.getPendingState().getKeyMetadata(key);
+    return current != null
+        ? current.version().isAfter(position)
+        : context.leader().mayHavePurgedChangeAfter(key, position);
   }
 
   /** A source knows what it has applied since its fork, also in the epochs before a raise. */

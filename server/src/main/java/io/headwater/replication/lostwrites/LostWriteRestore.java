@@ -18,6 +18,7 @@ import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.storage.Table;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class LostWriteRestore {
   private final long epoch;
   private final String sourceSite;
   private final boolean overwrite;
+  private final @Nullable Version overwriteLimit;
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
   private final boolean wholeIncidents;
@@ -69,7 +71,11 @@ public final class LostWriteRestore {
   private long conflictCount;
   private long refusedCount;
 
-  /** Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. */
+  /**
+   * Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. A page can
+   * arrive after the command has failed, so {@code overwrite} replaces no change after {@code
+   * startPosition}, which this site had when the command began.
+   */
   public LostWriteRestore(
       LeaderContext context,
       long commandId,
@@ -77,6 +83,7 @@ public final class LostWriteRestore {
       List<Groups> selected,
       boolean wholeIncidents,
       boolean overwrite,
+      Version startPosition,
       CompletableFuture<ApplyResult> result) {
     this.context = context;
     this.commandId = commandId;
@@ -84,6 +91,10 @@ public final class LostWriteRestore {
     sourceSite = context.state().sourceSite;
     this.wholeIncidents = wholeIncidents;
     this.overwrite = overwrite;
+    overwriteLimit =
+        overwrite && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
+            ? startPosition
+            : null;
     this.result = result;
     lastLiveNanos = context.getNanoTime();
     remainingGroups.addAll(selected);
@@ -306,7 +317,7 @@ public final class LostWriteRestore {
               group.size(), superseded, SentGroups.getSentEpoch(context, group), fork));
       SentGroups.addGroup(context, group);
     }
-    var restore = new SinkMessage.Restore(overwrite, restoreGroups);
+    var restore = new SinkMessage.Restore(overwrite, overwriteLimit, restoreGroups);
     current.scope.commitState(() -> current.sender.accept(restore, statements));
   }
 }

@@ -337,18 +337,32 @@ public sealed interface SinkMessage extends Message {
   /**
    * Asks the source to repeat lost writes, which are the statements. A statement's base version is
    * that of the record that the source must still have, or null if it must have none.
+   *
+   * @param overwriteLimit if not null, {@code overwrite} replaces no change after this position.
+   *     Release 0.4.0 cannot read it.
    */
-  record Restore(boolean overwrite, List<RestoreGroup> groups) implements SinkMessage {
+  record Restore(boolean overwrite, @Nullable Version overwriteLimit, List<RestoreGroup> groups)
+      implements SinkMessage {
+    private static final int OVERWRITE_FLAG = 1;
+    private static final int LIMIT_FLAG = 2;
+
     static Restore readFrom(ByteReader reader) {
-      return new Restore(reader.readBoolean(), reader.readList(RestoreGroup::readFrom));
+      int flags = reader.readByte();
+      return new Restore(
+          (flags & OVERWRITE_FLAG) != 0,
+          (flags & LIMIT_FLAG) != 0 ? Version.readFrom(reader) : null,
+          reader.readList(RestoreGroup::readFrom));
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer
           .writeEnum(Type.RESTORE)
-          .writeBoolean(overwrite)
-          .writeList(groups, RestoreGroup::writeTo);
+          .writeByte((overwrite ? OVERWRITE_FLAG : 0) | (overwriteLimit != null ? LIMIT_FLAG : 0));
+      if (overwriteLimit != null) {
+        overwriteLimit.writeTo(writer);
+      }
+      writer.writeList(groups, RestoreGroup::writeTo);
     }
   }
 

@@ -84,7 +84,9 @@ final class DurableLinearizableSource {
             + write.committedNanos / 1_000_000
             + 1
             + write.site.maxClockOffsetMillis;
-    return (Values.hasExpiry(removed) && Records.getExpiryMillis(removed) <= maxTimeMillis)
+    write.mayBeExpiry =
+        Values.hasExpiry(removed) && Records.getExpiryMillis(removed) <= maxTimeMillis;
+    return write.mayBeExpiry
         || write.key.pendingDeletes.stream()
             .filter(
                 operation ->

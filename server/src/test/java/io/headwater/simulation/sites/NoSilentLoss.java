@@ -11,9 +11,8 @@ import java.util.List;
  * Promise 4. A site that replaces a key's state with one that does not reflect it lists the
  * replaced record until an operator applies or discards it, and lists no record that it never held.
  *
- * <p>A site need not list what a {@code sink reset} replaces, or a delete without a tombstone. It
- * may lack one only if tombstones exceeded their bound, or if the sites {@link
- * CommitHistory#mayDiverge} and the delete may have been confirmed.
+ * <p>A site need not list what a {@code sink reset} replaces, or its own expiry of a record that
+ * the new state reflects.
  */
 final class NoSilentLoss {
   private record DroppedWrite(Site site, SourceWrite write, long droppedNanos) {}
@@ -29,29 +28,13 @@ final class NoSilentLoss {
   void recordDivergence(PartitionLog log, SourceWrite next) {
     KeyHistory.Timeline timeline = next.key.getTimeline(log.site);
     SourceWrite dropped = timeline.getCurrentWrite();
-    boolean purged =
-        dropped.record == null
-            && !timeline.hasTombstone
-            && (history.partitions.get(log.partition).tombstoneBoundExceeded
-                || (history.mayDiverge() && !isUnreplicated(log, dropped)));
-    if (!log.resetInProgress && !purged && !next.continuesRecordOf(dropped)) {
+    boolean expired =
+        dropped.mayBeExpiry && log.site.equals(dropped.site) && next.reflectsWrite(dropped.parent);
+    if (!log.resetInProgress && !expired && !next.continuesRecordOf(dropped)) {
       history.log.countEvent(
           log.site.equals(dropped.site) ? "own writes lost" : "other writes lost");
       unlistedWrites.add(new DroppedWrite(log.site, dropped, history.log.getNanoTime()));
     }
-  }
-
-  /**
-   * A member has not confirmed such a delete, so only the bound permits a purge of its tombstone.
-   */
-  private boolean isUnreplicated(PartitionLog log, SourceWrite write) {
-    List<PartitionLog> logs = history.partitions.get(log.partition).logs;
-    return log.site.equals(write.site)
-        && logs.stream()
-            .noneMatch(other -> other.site.membershipChanged || other.dataLossNanos >= 0)
-        && logs.stream()
-            .anyMatch(
-                other -> other.site.configured && !other.equals(log) && !write.isReceivedBy(other));
   }
 
   /** The list of {@code site} was on the disks that it has lost. */

@@ -34,6 +34,9 @@ final class SourceWrite {
   /** Whether a client changed only the expiry time. */
   boolean expiryOnly;
 
+  /** Whether it deletes a record whose expiry time may have passed on its source's clock. */
+  boolean mayBeExpiry;
+
   private final int depth;
 
   /** By site index, when the site's state last began to reflect this write, or -1. */
