@@ -30,7 +30,7 @@ The node cannot tell a bad sector from a transient error that its peers have too
 The restored entries stay in their segments. Replay keeps the log that a checkpoint has emptied, in case a later checkpoint lists it again, so
 the segment format is unchanged and nothing is copied.
 
-- **Limit.** The start fails if the new log is unreadable too before the refill has ended. A second suspension would need a second mark.
+- **Limit.** The start failed if the new log was unreadable too, until [bug 721](721-second-unreadable-log.md).
 - **Cost.** A transient error on one node costs an update of its replicas in place.
 - **Tests.** `UnreadableLogTest`, with 100 seeds of transient errors and crashes; `WriteAheadLogTest`;
   `RocksEngineTest.deviceErrorAtOpenIsDamageButALackOfDescriptorsIsNot`

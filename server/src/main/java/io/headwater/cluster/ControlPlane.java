@@ -124,6 +124,7 @@ public final class ControlPlane {
   private boolean publicationScheduled;
   private long balanceDeadlineNanos;
   private volatile boolean initiallyBalanced;
+  private volatile boolean recovering;
   private volatile boolean loading = true;
 
   /**
@@ -308,12 +309,12 @@ public final class ControlPlane {
   }
 
   /**
-   * Returns whether this node knows a serving leader for every partition. Just after the start it
-   * also waits for its replicas to catch up. At an idle site it then waits for leader balancing, so
-   * that the first clients meet no leadership transfers.
+   * Returns whether this node knows a serving leader for every partition, and its replicas count
+   * toward their quorums. After the start it also waits for them to catch up. At an idle site it
+   * then waits for leader balancing, so that the first clients meet no leadership transfers.
    */
   public boolean isReady() {
-    return initiallyBalanced && hasServingLeaders() && !hasSiteConflict();
+    return initiallyBalanced && !recovering && hasServingLeaders() && !hasSiteConflict();
   }
 
   /** Returns whether this node is empty, or knows of a partition that lacks its data. */
@@ -510,6 +511,7 @@ public final class ControlPlane {
                 .anyMatch(replica -> replica.getRaftGroup().getStatus().findMajorityLoss() != null);
     if (!initiallyBalanced) {
       if (leadership.isReplaying()
+          || getPlacement().getPartitions().stream().anyMatch(this::isCatchingUp)
           || getPlacement().getPartitions().stream().noneMatch(directory::hasServingLeader)) {
         balanceDeadlineNanos = context.computeDeadline(INITIAL_BALANCE_TIMEOUT);
       }
@@ -518,6 +520,15 @@ public final class ControlPlane {
               || getPlacement().getPartitions().stream()
                   .allMatch(partition -> !isCatchingUp(partition) && hasSettledLeader(partition));
     }
+    recovering = getPlacement().getPartitions().stream().anyMatch(this::isRecovering);
+  }
+
+  /** Returns whether this node has a replica of {@code partition} that counts toward no quorum. */
+  private boolean isRecovering(int partition) {
+    LocalNode.HostedReplica replica = node.getReplicas().get(partition);
+    return replica != null
+        && replica.getRaftGroup().getStatus().recovering()
+        && getPlacement().replicas().get(partition).contains(context.getLocalNodeId());
   }
 
   private boolean isCatchingUp(int partition) {

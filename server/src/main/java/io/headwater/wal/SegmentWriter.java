@@ -41,6 +41,7 @@ final class SegmentWriter {
   private final Scheduler scheduler;
   private final Clock clock;
   private final long runId;
+  private final Runnable beforeNewSegment;
   private final LongConsumer durabilityListener;
   private final SpareSegment spare;
 
@@ -60,9 +61,19 @@ final class SegmentWriter {
   private int deviceErrorCount;
   private volatile long syncCount;
 
-  /** {@code durabilityListener} gets the end of the synced log, on the sync scheduler. */
+  /**
+   * Both callbacks run on the sync scheduler.
+   *
+   * @param beforeNewSegment may fail as a write does
+   * @param durabilityListener gets the end of the synced log
+   */
   SegmentWriter(
-      LogConfig config, LogEnvironment environment, long runId, LongConsumer durabilityListener) {
+      LogConfig config,
+      LogEnvironment environment,
+      long runId,
+      Runnable beforeNewSegment,
+      LongConsumer durabilityListener) {
+    this.beforeNewSegment = beforeNewSegment;
     this.config = config;
     this.disk = environment.disk();
     this.highWaterMark = environment.highWaterMark();
@@ -234,6 +245,7 @@ final class SegmentWriter {
 
   private Disk.File openNextFile(int segment) {
     closeFile();
+    beforeNewSegment.run();
     if (deviceErrorCount > 0) {
       disk.deleteFile(NEXT_FILE_NAME); // The error may be that of this file's inode.
     }

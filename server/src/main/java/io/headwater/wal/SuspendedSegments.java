@@ -1,6 +1,8 @@
 package io.headwater.wal;
 
+import io.headwater.wal.SuspensionFile.Suspension;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,60 +25,79 @@ final class SuspendedSegments {
   /** The segments that {@link #recovery} excludes. */
   private final List<Integer> segments;
 
-  private final boolean fileExists;
+  /** In ascending order. The log that replaces suspended segments can be suspended too. */
+  private final List<Suspension> suspensions;
+
+  private boolean fileOutdated;
 
   private SuspendedSegments(
-      Disk disk, LogRecovery recovery, List<Integer> segments, boolean fileExists) {
+      Disk disk,
+      LogRecovery recovery,
+      List<Integer> segments,
+      List<Suspension> suspensions,
+      boolean fileOutdated) {
     this.disk = disk;
     this.recovery = recovery;
     this.segments = segments;
-    this.fileExists = fileExists;
+    this.suspensions = suspensions;
+    this.fileOutdated = fileOutdated;
   }
 
-  /**
-   * Recovers the log, and suspends or restores its segments. Blocks.
-   *
-   * @throws DiskAccessException if the new log that replaces suspended segments is unreadable too
-   */
+  /** Recovers the log, and suspends or restores its segments. Blocks. */
   static SuspendedSegments recoverLog(Disk disk, HighWaterMark.@Nullable Mark mark) {
     // After a process crash, what is read here may so far be only in the page cache.
     disk.syncDirectory();
     List<Integer> allSegments =
         disk.listFiles().stream().map(SegmentFormat::parseFileName).filter(n -> n > 0).toList();
-    SuspensionFile file = SuspensionFile.readFile(disk);
-    if (file != null && allSegments.stream().anyMatch(n -> n >= file.firstActiveSegment())) {
-      return recoverBothLogs(disk, mark, allSegments, file);
+    int nextSegment = allSegments.isEmpty() ? 1 : allSegments.getLast() + 1;
+    List<Suspension> stored = SuspensionFile.readFile(disk);
+    List<Suspension> suspensions = new ArrayList<>(stored);
+    // A suspension takes effect with the first segment that follows it.
+    suspensions.removeIf(suspension -> suspension.firstActiveSegment() >= nextSegment);
+    int firstActive = suspensions.isEmpty() ? 1 : suspensions.getLast().firstActiveSegment();
+    LogRecovery former = tryRecoverSuspended(disk, allSegments, suspensions);
+    LogRecovery recovery =
+        tryRecover(disk, selectSegments(allSegments, firstActive, nextSegment), mark, former);
+    List<Integer> suspended =
+        former == null ? selectSegments(allSegments, 1, firstActive) : List.of();
+    if (recovery == null) {
+      suspensions.add(new Suspension(nextSegment, mark));
+      suspended = allSegments;
+      recovery = LogRecovery.recoverLog(disk, List.of(), mark, null);
     }
-    LogRecovery recovery = tryRecover(disk, allSegments, mark);
-    if (recovery != null) {
-      if (file != null) {
-        SuspensionFile.deleteFile(disk);
-      }
-      return new SuspendedSegments(disk, recovery, List.of(), false);
-    }
-    new SuspensionFile(allSegments.getLast() + 1, mark).writeFile(disk);
     return new SuspendedSegments(
-        disk, LogRecovery.recoverLog(disk, List.of(), mark, null), allSegments, true);
+        disk, recovery, suspended, suspensions, !suspensions.equals(stored));
   }
 
-  private static SuspendedSegments recoverBothLogs(
-      Disk disk,
-      HighWaterMark.@Nullable Mark mark,
-      List<Integer> allSegments,
-      SuspensionFile file) {
-    List<Integer> suspended =
-        allSegments.stream().filter(segment -> segment < file.firstActiveSegment()).toList();
-    List<Integer> active = allSegments.subList(suspended.size(), allSegments.size());
-    LogRecovery former = tryRecover(disk, suspended, file.mark());
-    LogRecovery recovery = LogRecovery.recoverLog(disk, active, mark, former);
-    return new SuspendedSegments(disk, recovery, former == null ? suspended : List.of(), true);
+  /** Returns null unless all suspended logs are readable: a later one may hold later votes. */
+  private static @Nullable LogRecovery tryRecoverSuspended(
+      Disk disk, List<Integer> allSegments, List<Suspension> suspensions) {
+    LogRecovery recovery = null;
+    int startSegment = 1;
+    for (Suspension suspension : suspensions) {
+      int endSegment = suspension.firstActiveSegment();
+      List<Integer> segments = selectSegments(allSegments, startSegment, endSegment);
+      recovery = tryRecover(disk, segments, suspension.mark(), recovery);
+      if (recovery == null) {
+        return null;
+      }
+      startSegment = endSegment;
+    }
+    return recovery;
+  }
+
+  private static List<Integer> selectSegments(List<Integer> segments, int start, int end) {
+    return segments.stream().filter(segment -> segment >= start && segment < end).toList();
   }
 
   /** Returns null after a device error. */
   private static @Nullable LogRecovery tryRecover(
-      Disk disk, List<Integer> segments, HighWaterMark.@Nullable Mark mark) {
+      Disk disk,
+      List<Integer> segments,
+      HighWaterMark.@Nullable Mark mark,
+      @Nullable LogRecovery former) {
     try {
-      return LogRecovery.recoverLog(disk, segments, mark, null);
+      return LogRecovery.recoverLog(disk, segments, mark, former);
     } catch (DiskAccessException exception) {
       if (!exception.isDeviceError()) {
         throw exception;
@@ -85,6 +106,17 @@ final class SuspendedSegments {
           "The log is unreadable, so its replicas count toward no quorum until their leaders have refilled them: {}",
           exception.getMessage());
       return null;
+    }
+  }
+
+  /**
+   * Must succeed before the first new segment is written. The log's writer calls this, and repeats
+   * it after a failure, so that a node starts on a full disk.
+   */
+  void storeSuspensions() {
+    if (fileOutdated) {
+      SuspensionFile.writeFile(disk, suspensions);
+      fileOutdated = false;
     }
   }
 
@@ -109,7 +141,7 @@ final class SuspendedSegments {
   void startMonitoring(WriteAheadLog log) {
     if (!segments.isEmpty()) {
       scheduleCheck(log);
-    } else if (fileExists) {
+    } else if (!suspensions.isEmpty()) {
       log.getEnvironment().consensusScheduler().execute(() -> deleteFilesWhenDurable(log));
     }
   }
@@ -174,7 +206,7 @@ final class SuspendedSegments {
     try {
       segments.forEach(segment -> disk.deleteFile(SegmentFormat.toFileName(segment)));
       disk.syncDirectory();
-      SuspensionFile.deleteFile(disk);
+      SuspensionFile.writeFile(disk, List.of());
     } catch (DiskAccessException exception) {
       LOGGER.warn("Cannot delete the unreadable log: {}", exception.getMessage());
     }

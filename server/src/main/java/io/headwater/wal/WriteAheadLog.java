@@ -61,6 +61,7 @@ public final class WriteAheadLog {
             config,
             environment,
             runId,
+            suspension::storeSuspensions,
             location -> environment.consensusScheduler().execute(() -> onSynced(location)));
     compactor = new LogCompactor(this, config);
     int segment = suspension.getNextSegment();

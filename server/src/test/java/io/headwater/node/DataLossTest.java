@@ -70,6 +70,25 @@ class DataLossTest {
   }
 
   @Test
+  void movedPartitionThatLostItsOnlyReplicaCanBeCreatedAgain() {
+    String settings = "[cluster]\nreplication_factor = 1";
+    deployment =
+        new CoreDeployment(
+            1, List.of("a"), 2, 6, text -> text.replace("[cluster]", settings), _ -> {});
+    deployment.waitUntilReady();
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+    deployment.addNode("a-1", "a-3", null);
+    deployment.startNode("a-3");
+    deployment.simulator.runFor(Duration.ofMinutes(1));
+
+    deployment.wipeNode("a-3");
+
+    deployment.waitForStatus("a-1", status -> status.loadingPartitions().size() == 2);
+    deployment.awaitResult(deployment.getOperations("a-1").getCreation().createSite(true));
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+  }
+
+  @Test
   void sinkWithAnUnavailablePartitionDoesNotCountAsEmpty() {
     startWithReplicationFactor(3, 1);
     deployment.writeKey("a-1", findKeyLedBy("b-3"));

@@ -2,6 +2,8 @@ package io.headwater.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.wal.DiskAccessException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,90 @@ class UnreadableLogTest {
     assertThat(failures).hasSize(nodeCount).allMatch(text -> text.contains("readable again"));
     site.commitEntries(0, 1);
     site.waitUntilConverged();
+  }
+
+  @Test
+  void startsWithAnUnreadableLogOnAFullDisk() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 50);
+    SimulatedNode node = site.getNode(2);
+    node.kill();
+    makeSegmentUnreadable(node, 0);
+    node.data.disk().setFull(true);
+
+    node.start();
+
+    site.simulator.runFor(LONG_WAIT);
+    node.data.disk().setFull(false);
+    site.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void transientErrorOfTheReplacingLogTooLosesNothing(int nodeCount) {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, nodeCount, 1);
+    site.commitEntries(0, 50);
+    for (int startCount = 0; startCount < 3; startCount++) {
+      site.nodes.forEach(SimulatedNode::kill);
+      for (SimulatedNode node : site.nodes) {
+        makeAllSegmentsUnreadable(node);
+        startSupervised(site, node, new ArrayList<>());
+      }
+      site.simulator.runFor(LONG_WAIT);
+      assertThat(site.findLeader(0)).isNull();
+    }
+
+    site.nodes.forEach(node -> node.data.disk().setAccessHook((_, _) -> {}));
+
+    site.simulator.runFor(LONG_WAIT);
+    site.commitEntries(0, 1);
+    site.waitUntilConverged();
+  }
+
+  /** Later starts can find any segment unreadable, or the disk full. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void repeatedSuspensionsLoseNothing(long seed) {
+    var site = SimulatedSite.startSite(seed, SimulatedSite.TINY_CONFIG, 3, 2);
+    var random = site.simulator.getRandom();
+    for (int round = 0; round < 3; round++) {
+      site.commitEntries(0, 1 + random.nextInt(100));
+      site.commitEntries(1, 1 + random.nextInt(100));
+      for (int step = 0; step < 4; step++) {
+        // A node that has exited is started by its supervisor.
+        List<SimulatedNode> nodes = site.nodes.stream().filter(SimulatedNode::isRunning).toList();
+        nodes.forEach(SimulatedNode::kill);
+        for (SimulatedNode node : nodes) {
+          switch (random.nextInt(4)) {
+            case 0 -> node.data.disk().setAccessHook((_, _) -> {});
+            case 1 -> makeAllSegmentsUnreadable(node);
+            default -> makeSegmentUnreadable(node, random.nextInt(100));
+          }
+          node.data.disk().setFull(random.nextInt(5) == 0);
+          startSupervised(site, node, new ArrayList<>());
+        }
+        site.simulator.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 14))));
+      }
+      for (SimulatedNode node : site.nodes) {
+        node.data.disk().setAccessHook((_, _) -> {});
+        node.data.disk().setFull(false);
+      }
+      site.simulator.runFor(LONG_WAIT);
+      site.waitUntilConverged();
+    }
+  }
+
+  private static void makeAllSegmentsUnreadable(SimulatedNode node) {
+    List<String> names =
+        node.data.disk().listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+    node.data
+        .disk()
+        .setAccessHook(
+            (operation, name) -> {
+              if (operation.equals("read") && names.contains(name)) {
+                throw new DiskAccessException("cannot read " + name, new IOException(), true);
+              }
+            });
   }
 
   static LongStream listSeeds() {

@@ -48,12 +48,14 @@ public final class MembershipController {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final ReplicaCapacities capacities;
+  private final MoveSpace moveSpace;
   private final SizeBalancer sizeBalancer;
   private final Map<Integer, Reachability> reachabilities = new HashMap<>();
 
   public MembershipController(
       ControlContext context, MetadataGroup metadata, LeaderDirectory directory, CallClient calls) {
     this.capacities = new ReplicaCapacities(context, calls);
+    this.moveSpace = new MoveSpace(context, directory);
     this.sizeBalancer = new SizeBalancer(context.clock());
     this.context = context;
     this.metadata = metadata;
@@ -64,6 +66,7 @@ public final class MembershipController {
   public void handleTick(@Nullable SiteStatus lastStatus) {
     SiteMetadata document = metadata.getDocument();
     sizeBalancer.handleTick(document.layout(), lastStatus);
+    moveSpace.handleTick(document.layout(), lastStatus);
     for (Member member : document.members()) {
       boolean reachable = directory.isReachable(member.nodeId());
       Reachability previous = reachabilities.get(member.nodeId());
@@ -152,6 +155,7 @@ public final class MembershipController {
             .map(
                 move ->
                     !layout.getNode(move.toNodeId()).isActive()
+                            || moveSpace.isDiskFull(move.toNodeId())
                             || hasReachabilityFor(false, move.toNodeId(), MOVE_TARGET_TIMEOUT)
                         ? move.cancelMove()
                         : move)
@@ -207,7 +211,8 @@ public final class MembershipController {
                               && directory.findLeader(move.partition()) != RaftGroup.NO_LEADER)
                   .count()
               < limit
-          && capacities.canAddReplica(layout.withMoves(List.copyOf(moves)), candidate.toNodeId())) {
+          && capacities.canAddReplica(layout.withMoves(List.copyOf(moves)), candidate.toNodeId())
+          && moveSpace.hasSpaceFor(layout, moves, candidate)) {
         moves.add(candidate);
       }
     }

@@ -112,16 +112,17 @@ public record SiteLayout(
   }
 
   /**
-   * Returns the membership with which a replica of {@code groupId} starts. The log of a moved group
-   * holds its membership, and empty replicas on its first voters must not form a second group.
+   * Returns the membership of a replica of {@code groupId} until its log holds one. The target of a
+   * move is not in it, so a partition's group is formed again only if all its current voters are
+   * empty. A moved metadata group never is.
    */
   public Membership getInitialMembership(int groupId) {
-    if (movedGroupIds.contains(groupId)) {
-      return NO_MEMBERS;
+    if (groupId != METADATA_GROUP_ID) {
+      return placement.getMembership(groupId);
     }
-    return groupId == SiteLayout.METADATA_GROUP_ID
-        ? createMetadataMembership(placement.metadataVoters())
-        : placement.getMembership(groupId);
+    return movedGroupIds.contains(groupId)
+        ? NO_MEMBERS
+        : createMetadataMembership(placement.metadataVoters());
   }
 
   /** Returns a membership of {@code voters} in which all other members are learners. */

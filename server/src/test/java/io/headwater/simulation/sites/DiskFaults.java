@@ -196,11 +196,7 @@ final class DiskFaults {
     SimulatedDisk disk = node.disk;
     List<String> segmentNames =
         disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
-    // The start fails if the log that replaces suspended segments is unreadable or has no space.
-    if (!node.isRunning()
-        || segmentNames.isEmpty()
-        || disk.getFreeBytes() == 0
-        || disk.listFiles().contains("suspended")) {
+    if (!node.isRunning() || segmentNames.isEmpty()) {
       return;
     }
     String segmentName = RunParameters.pickElement(random, segmentNames);
