@@ -56,7 +56,7 @@ final class PartitionReplicator implements LeaderListener {
   private final LostWriteRequests lostWrites;
   private final PacketDispatcher dispatcher;
   private final StatusReporter status;
-  private final long replicaStartMillis;
+  private final long replicaStartNanos;
   private final Runnable onStopped;
   private final LeaderView view;
   private final PendingWrites synchronousWrites;
@@ -71,10 +71,10 @@ final class PartitionReplicator implements LeaderListener {
   PartitionReplicator(
       PartitionLeader leader,
       ReplicationContext site,
-      long replicaStartMillis,
+      long replicaStartNanos,
       SynchronousGate gate,
       Runnable onStopped) {
-    this.replicaStartMillis = replicaStartMillis;
+    this.replicaStartNanos = replicaStartNanos;
     this.state = PartitionMigration.loadState(leader);
     this.context = new LeaderContext(leader, state, site);
     this.onStopped = onStopped;
@@ -516,7 +516,7 @@ final class PartitionReplicator implements LeaderListener {
     }
     if (context.getPendingState().getState().role() == PartitionRole.SOURCE) {
       return new SourceRole(
-          context, new RestartBarrier(context, replicaStartMillis), synchronousWrites);
+          context, new RestartBarrier(context, replicaStartNanos), synchronousWrites);
     }
     return context.isSourceSite() && state.epoch != Epochs.NONE
         ? new CandidateRole(context)

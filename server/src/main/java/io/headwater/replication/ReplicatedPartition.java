@@ -50,7 +50,7 @@ public final class ReplicatedPartition implements ReplicationControl {
       ReplicationContext replicationContext) {
     this.replicationContext = replicationContext;
     packetMemory = replicationContext.budgets().getReceiveBudget().openAccount();
-    long startMillis = replicaContext.clock().getWallTimeMillis();
+    long startNanos = replicaContext.clock().getNanoTime();
     replica =
         new Replica(
             partition,
@@ -67,11 +67,11 @@ public final class ReplicatedPartition implements ReplicationControl {
                 partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
             state ->
                 RestartBarrier.getStatus(
-                    ReplicationStateReader.decodeState(state), startMillis, replicaContext.clock()),
+                    ReplicationStateReader.decodeState(state), startNanos, replicaContext.clock()),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(
-                      leader, replicationContext, startMillis, getGate(), this::endLeadership);
+                      leader, replicationContext, startNanos, getGate(), this::endLeadership);
               replicator = created;
               return created;
             });

@@ -10,6 +10,7 @@ import io.headwater.runtime.PauseDetector;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Holds the writes of a source partition that has been down or paused until every sink has
@@ -33,14 +34,15 @@ final class RestartBarrier {
   private Watermark lastTick;
 
   /**
-   * @param replicaStartMillis when this node opened its replica
+   * @param replicaStartNanos when this node opened its replica
    */
-  RestartBarrier(LeaderContext context, long replicaStartMillis) {
+  RestartBarrier(LeaderContext context, long replicaStartNanos) {
     this.context = context;
     lastTick = Watermark.readClock(context.getClock());
     long resumeMillis =
         context.getClock().getWallTimeMillis()
             - context.site().pauseDetector().getTimeSinceResume().toMillis();
+    long replicaStartMillis = convertStartTime(replicaStartNanos, context.getClock());
     releasePending =
         precedesOutage(
             context.state(), Math.max(replicaStartMillis, resumeMillis), context.getClock());
@@ -52,15 +54,22 @@ final class RestartBarrier {
 
   /** Returns what the applied {@code state} tells a replica about its leader's barrier. */
   static RestartReadGate.BarrierStatus getStatus(
-      ReplicationState state, long replicaStartMillis, Clock clock) {
+      ReplicationState state, long replicaStartNanos, Clock clock) {
     if (state.source.activeMillis == 0) {
       return RestartReadGate.BarrierStatus.WAITING;
     }
+    long replicaStartMillis = convertStartTime(replicaStartNanos, clock);
     boolean withoutSinks =
         state.source.sinks.isEmpty() && state.source.activeMillis >= replicaStartMillis;
     return withoutSinks || !precedesOutage(state, replicaStartMillis, clock)
         ? RestartReadGate.BarrierStatus.RELEASED
         : RestartReadGate.BarrierStatus.UNKNOWN;
+  }
+
+  /** Uses the current wall clock, which may have been stepped since the start. */
+  private static long convertStartTime(long startNanos, Clock clock) {
+    return clock.getWallTimeMillis()
+        - TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - startNanos);
   }
 
   /** Returns whether no leader in {@code state} is known to have run since a restart or outage. */

@@ -76,6 +76,24 @@ class MembershipTest {
   }
 
   @Test
+  void emptiedAddedNodeFindsItsSiteAfterAllNodesOfItsFileHaveLeft() {
+    startSite(3, 3, "");
+    deployment.writeKey("a-1", "key");
+    for (int number = 1; number <= 3; number++) {
+      deployment.addNode("a-1", "a-" + (number + 3), "a-" + number);
+      deployment.startNode("a-" + (number + 3));
+    }
+    var _ = awaitSettled("a-1");
+    List.of("a-1", "a-2", "a-3").forEach(deployment::crashNode);
+
+    deployment.wipeNode("a-4");
+    deployment.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(deployment.getCore("a-4").isReady()).isTrue();
+    assertThat(deployment.hasKey("a-4", "key")).isTrue();
+  }
+
+  @Test
   void removalIsRefusedIfARemainingNodeLacksDescriptors() {
     startSite(4, 4, "");
     deployment.hosts.get("a-2").engine.setMaxReplicaCount(7);

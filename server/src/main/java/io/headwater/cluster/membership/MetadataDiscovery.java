@@ -107,8 +107,9 @@ public final class MetadataDiscovery {
 
   /** No node accepts a document of revision 0, but it differs from an empty answer. Thread-safe. */
   private byte[] answerQuery(byte[] leaderAddress) {
-    // An empty node may have the address of a former member, so only a member queries the leader.
-    if (leaderAddress.length > 0 && metadata.getDocument().revision() > 0) {
+    // An empty node without node.id may belong to a new site at the address of a former member.
+    if (leaderAddress.length > 0
+        && (metadata.getDocument().revision() > 0 || context.config().node().id().isPresent())) {
       String address = parseAddress(leaderAddress);
       context.scheduler().execute(() -> queryNode(address));
     }

@@ -267,6 +267,18 @@ final class SourceRestartTest {
     assertThat(measureWrite(sites)).isLessThan(Duration.ofMillis(1500));
   }
 
+  @Test
+  void leaderChangeAfterABackwardClockStepDoesNotWaitForAnUnreachableSink() {
+    var sites = ScriptedSites.startSites(3);
+    sites.isolateSite(sites.siteC);
+    sites.siteA.nodes.forEach(node -> node.jumpClock(-3_600_000));
+    sites.runForSeconds(10);
+
+    sites.findLeader(sites.siteA).killProcess();
+
+    assertThat(measureWrite(sites)).isLessThan(Duration.ofMillis(1500));
+  }
+
   private static void switchToSinkAndBack(ScriptedSites sites) {
     Operator operator = sites.deployment.operator;
     assertThat(operator.awaitResult(operator.switchSource(sites.siteA, sites.siteB))).isPresent();
