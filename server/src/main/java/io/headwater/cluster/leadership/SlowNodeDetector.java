@@ -185,7 +185,9 @@ final class SlowNodeDetector {
         !severe
             && conditions.costlyMoves()
             && NodeCapacity.getQueueingSeconds(health) < OVERLOAD_DELAY_SECONDS;
-    return Math.max(0, weight - (moderate || isOnProbation() ? 1 : 2) * WEIGHT_STEP);
+    // The last leaders would need cold caches twice, which costs more than a moderate delay.
+    double minWeight = moderate ? Math.min(weight, WEIGHT_STEP) : 0;
+    return Math.max(minWeight, weight - (moderate || isOnProbation() ? 1 : 2) * WEIGHT_STEP);
   }
 
   private void changeWeight(double weight, @Nullable Resource cause) {

@@ -40,6 +40,16 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void moderateDelayDoesNotEmptyANodeWhoseMovesAreCostly() {
+    var detector = new SlowNodeDetector();
+
+    addSamples(detector, 100, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.05));
+    assertThat(detector.getHealth().leaderWeight()).isEqualTo(0.25);
+    addSamples(detector, 20, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.2));
+    assertThat(detector.getHealth().leaderWeight()).isZero();
+  }
+
+  @Test
   void severeDelayThatEndsAtHalfTheLoadDoesNotEmptyTheNode() {
     var detector = new SlowNodeDetector();
 
