@@ -101,7 +101,7 @@ abstract class AbstractPartitionView implements PartitionView {
                 RowKeys.decodeKey(rowKey, RowKeys.TOMBSTONE_KEY_OFFSET),
                 MetadataRow.decodeMetadata(rowKey, value));
     if (firstVersion.equals(Version.ZERO) && previousKey == null) {
-      scanIndex(Section.TOMBSTONES, endKey, endKey, rowVisitor);
+      scanIndex(Section.TOMBSTONES, Section.TOMBSTONES.getStartKey(), endKey, endKey, rowVisitor);
     } else {
       byte[] startKey =
           previousKey == null
@@ -115,17 +115,28 @@ abstract class AbstractPartitionView implements PartitionView {
   public List<Key> findExpiredKeys(long timeMillis, int limit) {
     List<Key> keys = new ArrayList<>();
     if (limit > 0) {
-      scanIndex(
-          Section.EXPIRY,
-          encodeExpiryBound(timeMillis, 1),
-          encodeExpiryBound(timeMillis, EXPIRY_LOOKAHEAD_MILLIS),
-          (rowKey, value) -> {
-            RowChecksums.verifyChecksum(rowKey, value);
-            keys.add(RowKeys.decodeKey(rowKey, RowKeys.EXPIRY_KEY_OFFSET));
-            return keys.size() < limit;
-          });
+      scanExpiredKeys(
+          new ExpiryPosition(Long.MIN_VALUE, null),
+          timeMillis,
+          (key, _) -> keys.add(key) && keys.size() < limit);
     }
     return keys;
+  }
+
+  /** See {@link PartitionStore#scanExpiredKeys}. */
+  public void scanExpiredKeys(
+      ExpiryPosition start, long timeMillis, BiPredicate<Key, Long> visitor) {
+    scanIndex(
+        Section.EXPIRY,
+        start.encodeStartKey(),
+        encodeExpiryBound(timeMillis, 1),
+        encodeExpiryBound(timeMillis, EXPIRY_LOOKAHEAD_MILLIS),
+        (rowKey, value) -> {
+          RowChecksums.verifyChecksum(rowKey, value);
+          return visitor.test(
+              RowKeys.decodeKey(rowKey, RowKeys.EXPIRY_KEY_OFFSET),
+              RowKeys.decodeExpiryMillis(rowKey));
+        });
   }
 
   @Override
@@ -166,9 +177,15 @@ abstract class AbstractPartitionView implements PartitionView {
   }
 
   private void scanIndex(
-      Section section, byte[] endKey, byte[] searchEndKey, BiPredicate<byte[], byte[]> visitor) {
+      Section section,
+      byte[] startKey,
+      byte[] endKey,
+      byte[] searchEndKey,
+      BiPredicate<byte[], byte[]> visitor) {
     Row firstRow = findFirstRow(section, endKey, searchEndKey);
-    if (firstRow != null && visitor.test(firstRow.key(), firstRow.value())) {
+    if (firstRow != null && Arrays.compareUnsigned(firstRow.key(), startKey) < 0) {
+      scanRows(Family.STATE, startKey, endKey, visitor);
+    } else if (firstRow != null && visitor.test(firstRow.key(), firstRow.value())) {
       scanRows(Family.STATE, RowKeys.getSuccessor(firstRow.key()), endKey, visitor);
     }
   }

@@ -7,6 +7,7 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,9 @@ public interface PartitionStore extends PartitionView {
 
   /** Returns the approximate space that tombstones take. Thread-safe. */
   long getTombstoneBytes();
+
+  /** Visits the keys after {@code start} that expire by {@code timeMillis}, with their times. */
+  void scanExpiredKeys(ExpiryPosition start, long timeMillis, BiPredicate<Key, Long> visitor);
 
   /** Returns the approximate size of the metadata row and the index row of a tombstone. */
   static long estimateTombstoneBytes(Key key) {

@@ -105,6 +105,10 @@ public final class RowKeys {
     return key.writeEncoding(beginExpiryKey(expiryMillis, key.getEncodedLength())).getBuffer();
   }
 
+  static long decodeExpiryMillis(byte[] expiryKey) {
+    return new ByteReader(expiryKey, Section.SUFFIX_OFFSET, Long.BYTES).readLong() ^ Long.MIN_VALUE;
+  }
+
   private static ByteWriter beginExpiryKey(long expiryMillis, int keyBytes) {
     return Section.EXPIRY
         .beginRowKey(Long.BYTES + keyBytes)

@@ -80,6 +80,7 @@ public final class PartitionLeader {
     entryBuilder.releaseMemory();
     LeaderPermits permits = replica.getContext().permits();
     permits.expiryBacklog.releasePermit(scheduler);
+    permits.pageBacklog.releasePermit(scheduler);
     permits.purgeBacklog.releasePermit(scheduler);
   }
 }

@@ -3,6 +3,7 @@ package io.headwater.partition.scheduling;
 /** The kinds of work that would delay a node's clients if all its leaders did them at once. */
 public final class LeaderPermits {
   public final LeaderPermit expiryBacklog = new LeaderPermit(1);
+  public final LeaderPermit pageBacklog = new LeaderPermit(1);
   public final LeaderPermit purgeBacklog = new LeaderPermit(1);
 
   /** A write holds its permit until its result is proposed. */

@@ -21,6 +21,7 @@ public final class SubRowWriter {
   private final PartitionLeader leader;
   private @Nullable PageWrites pageWrites;
   private @Nullable Map<Key, byte @Nullable []> subRows;
+  private int createdRowCount;
 
   public SubRowWriter(PartitionLeader leader) {
     this.leader = leader;
@@ -58,11 +59,18 @@ public final class SubRowWriter {
     }
     writes.forEach(
         (key, record) -> {
-          if (record != null || pending.getRecordBytes(key) > 0) {
+          boolean stored = pending.getRecordBytes(key) > 0;
+          if (record != null || stored) {
+            createdRowCount += stored ? 0 : 1;
             byte[] delta = deltas != null ? deltas.get(key) : pending.encodeDelta(key, record);
             leader.getEntryBuilder().writeRecord(key, record, delta, /* transactional= */ false);
           }
         });
+  }
+
+  /** Returns how many sub-rows {@link #writeSubRows} has created. */
+  int getCreatedRowCount() {
+    return createdRowCount;
   }
 
   private PageWrites getPageWrites() {

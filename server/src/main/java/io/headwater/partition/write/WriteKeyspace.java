@@ -39,6 +39,7 @@ final class WriteKeyspace implements Keyspace {
   private @Nullable Key lastAccessedKey;
   private boolean accessesSeveralKeys;
   private int expiringRecordCount;
+  private int createdPageCount;
   private UnappliedChanges.@Nullable PendingEntry entry;
 
   WriteKeyspace(PartitionLeader leader, KeyStates states, long timeMillis, boolean timeSliced) {
@@ -160,6 +161,11 @@ final class WriteKeyspace implements Keyspace {
     return expiringRecordCount;
   }
 
+  /** Call this after {@link #writeChanges}. */
+  int getCreatedPageCount() {
+    return createdPageCount;
+  }
+
   /** Returns the log entry that {@link #writeChanges} has added to. */
   UnappliedChanges.PendingEntry getEntry() {
     return Objects.requireNonNull(entry);
@@ -273,6 +279,7 @@ final class WriteKeyspace implements Keyspace {
               }
             });
     subRows.writeSubRows(deltas);
+    createdPageCount = subRows.getCreatedRowCount();
     observer.observeWrites(writes);
   }
 

@@ -44,6 +44,7 @@ public final class WritePipeline {
   private final WriteObserver observer;
   private final EntryReservation memory;
   private final KeyExpirer expirer;
+  private final PageReclaimer reclaimer;
   private final LargeOperations largeOperations;
   private final Deque<Operation> waitingOperations = new ArrayDeque<>();
 
@@ -60,7 +61,9 @@ public final class WritePipeline {
     this.leader = leader;
     this.observer = observer;
     this.memory = new EntryReservation(leader, this::resumeProposals);
-    this.expirer = new KeyExpirer(leader, batch -> submitOperations(List.of(batch)));
+    this.expirer =
+        new KeyExpirer(leader, batch -> submitOperations(List.of(batch)), this::submitFirst);
+    this.reclaimer = new PageReclaimer(leader, this::submitFirst);
     this.largeOperations =
         new LargeOperations(
             leader,
@@ -76,6 +79,22 @@ public final class WritePipeline {
       return;
     }
     waitingOperations.addAll(operations);
+    scheduleProposal();
+  }
+
+  /**
+   * Puts {@code deletion} ahead of the waiting operations, except one that has requested memory.
+   */
+  private void submitFirst(Operation deletion) {
+    if (closing) {
+      deletion.onFailure(Failure.NOT_LEADER);
+      return;
+    }
+    Operation requester = waitingForMemory ? waitingOperations.poll() : null;
+    waitingOperations.addFirst(deletion);
+    if (requester != null) {
+      waitingOperations.addFirst(requester);
+    }
     scheduleProposal();
   }
 
@@ -257,7 +276,6 @@ public final class WritePipeline {
       } else if (memory.tryReserve(keyspace.getChangeCount(), byteCount)) {
         keyspace.writeChanges(observer, operation.isAtomic());
         operation.setPosition(leader.getPendingState().getState().position());
-        expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         accepted.add(waitingOperations.remove());
         acceptedCount++;
       } else {
@@ -266,6 +284,10 @@ public final class WritePipeline {
         break;
       }
       largeOperations.releaseResult(operation);
+      if (failure == null) {
+        expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
+        reclaimer.addCreatedPages(keyspace.getCreatedPageCount());
+      }
       if (operation.containsScript()
           && clock.getWallTimeMillis() - timeMillis > Operation.SCRIPT_TIME_SLICE.toMillis()) {
         break;

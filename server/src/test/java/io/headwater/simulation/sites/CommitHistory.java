@@ -176,7 +176,6 @@ final class CommitHistory {
       return;
     }
     PartitionHistory partition = partitions.get(partitionLog.partition);
-    partition.tombstoneBoundExceeded |= store.getTombstoneBytes() > parameters.tombstoneMaxBytes();
     ReplicaState after = ReplicaState.loadState(store);
     durability.checkReplicaAgreement(partitionLog, after);
     bases.checkBatch(partitionLog, partition.keys, store, after.getIndex());

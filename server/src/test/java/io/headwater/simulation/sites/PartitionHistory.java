@@ -24,8 +24,6 @@ final class PartitionHistory {
   /** By site index. */
   final List<PartitionLog> logs = new ArrayList<>();
 
-  boolean tombstoneBoundExceeded;
-
   PartitionHistory(int partition, RunParameters parameters, List<Site> sites) {
     sites.forEach(site -> logs.add(new PartitionLog(site, partition)));
     for (int keyIndex = 0; keyIndex < parameters.keyCount(); keyIndex++) {

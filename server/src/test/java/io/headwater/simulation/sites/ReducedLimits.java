@@ -33,7 +33,7 @@ public final class ReducedLimits extends TransformingLoader {
           new Limit("replication.InboundPipeline", "MAX_ENTRY_BYTES", 64),
           new Limit("replication.lostwrites.ListingPage", "MAX_PAGE_BYTES", 256),
           new Limit("replication.lostwrites.LostCollections", "PART_BYTES", 8 << 10),
-          new Limit("partition.write.KeyExpirer", "MAX_BATCH_PAGES", 3),
+          new Limit("partition.write.PageReclaimer", "MAX_BATCH_PAGES", 3),
           new Limit("replication.fullsync.ChangedKeyListing", "RANGE_KEYS", 1),
           new Limit("replication.fullsync.ChangedKeyListing", "MAX_PAGE_KEYS", 1),
           new Limit("replication.fullsync.DivergedKeyReader", "MAX_PAGE_KEYS", 1),
