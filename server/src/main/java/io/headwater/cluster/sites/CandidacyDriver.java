@@ -208,16 +208,18 @@ final class CandidacyDriver {
       if (source != null && !sites.contains(source)) {
         sites.add(source);
       }
-      return SiteQueries.collectResults(sites, site -> freezeSite(site, document), _ -> false)
+      return SiteQueries.collectResults(
+              sites,
+              site ->
+                  site.equals(source) ? awaitSource(site, document) : freezeSite(site, document),
+              _ -> false)
           .thenCompose(
               answers -> {
                 var quorum = new PromotionQuorum(context.getSiteName(), answers, partitions);
                 PromotionQuorum.Refusal refusal =
                     quorum.findRefusal(epoch, candidacy.kind(), listRequiredSites(candidacy));
                 asksAllMembers |= refusal != null;
-                boolean awaitsSource =
-                    source != null && !answers.containsKey(source) && !hasSourceTimedOut();
-                if (refusal == null && (awaitsSource || awaitsProbedSink(candidacy, quorum))) {
+                if (refusal == null && awaitsProbedSink(candidacy, quorum)) {
                   return CompletableFuture.completedFuture(null);
                 }
                 return updateCandidacy(
@@ -278,6 +280,17 @@ final class CandidacyDriver {
         sourceDeadlineNanos = context.control().computeDeadline(SOURCE_TIMEOUT);
       }
       return base.sourceSite();
+    }
+
+    /** The round keeps the other answers meanwhile, because those sites are frozen. */
+    private CompletableFuture<Optional<SiteAnswer>> awaitSource(
+        String source, SiteMetadata document) {
+      return context
+          .control()
+          .pollUntil(
+              () -> freezeSite(source, document),
+              Optional::isPresent,
+              Objects.requireNonNull(sourceDeadlineNanos));
     }
 
     private boolean hasSourceTimedOut() {

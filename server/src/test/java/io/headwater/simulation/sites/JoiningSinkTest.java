@@ -256,13 +256,14 @@ final class JoiningSinkTest {
     sites.removeSink(sites.siteA, sites.siteC, /* force= */ false);
     sites.runForSeconds(2);
     SiteDisks olderDisks = SiteDisks.copyDisks(sites.siteA);
-    sites.dropMessages(sites.siteB, SourceMessage.class);
-    sites.addSink(sites.siteA, sites.siteC, /* force= */ false);
+    // Site B would otherwise tell the restarted source of the addition.
+    sites.connectOnly(sites.siteA, sites.siteC);
+    sites.addSink(sites.siteA, sites.siteC, /* force= */ true);
     sites.replicateWrite(sites.siteA, key, sites.siteC);
     sites.isolateSite(sites.siteC);
     olderDisks.rollBack(sites.deployment);
     sites.runForSeconds(1);
-    sites.deliverAllMessages();
+    sites.connectOnly(sites.siteA, sites.siteB);
     sites.deployment.startNodes();
     sites.replicateWrite(sites.siteA, sites.getKey(1), sites.siteB);
     sites.replicateWrite(sites.siteA, sites.getKey(2), sites.siteB);
