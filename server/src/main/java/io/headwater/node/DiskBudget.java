@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import java.util.stream.LongStream;
 import io.headwater.cluster.model.LocalNode.HostedReplica;
 import io.headwater.raft.RaftHost;
 import io.headwater.replication.state.ReplicationConfig;
@@ -30,7 +31,7 @@ final class DiskBudget {
   private static final int UPDATES_PER_RECLAIM = 4;
 
   /** What the queues of a node keep in any case, for the changes that connected sinks await. */
-  private static final long MIN_BOUND_BYTES = 32 << 20;
+  private static final long MIN_TOTAL_BYTES = 32 << 20;
 
   private record Limits(boolean majorityFull, ReplicationConfig config) {}
 
@@ -39,7 +40,6 @@ final class DiskBudget {
   private final long minFreeBytes;
   private final AtomicReferenceArray<@Nullable Limits> limitsByPartition;
   private volatile ReplicationConfig configuredBounds;
-  private volatile int maxReplicasPerNode;
   private long updateCount;
 
   DiskBudget(
@@ -52,14 +52,12 @@ final class DiskBudget {
     this.store = store;
     this.minFreeBytes = minFreeBytes;
     this.configuredBounds = configuredBounds;
-    maxReplicasPerNode = partitionCount;
     limitsByPartition = new AtomicReferenceArray<>(partitionCount);
   }
 
-  /** Sets a partition's bounds on large disks, and the number of partitions that share a disk. */
-  void setConfiguredBounds(ReplicationConfig bounds, int replicaCount) {
+  /** Sets a partition's bounds on large disks. */
+  void setConfiguredBounds(ReplicationConfig bounds) {
     configuredBounds = bounds;
-    maxReplicasPerNode = replicaCount;
   }
 
   /** Returns whether this node is below its reserve, or a write of it has found no space. */
@@ -95,6 +93,11 @@ final class DiskBudget {
       int localNodeId,
       IntFunction<@Nullable Long> spareBytesByNode) {
     long localSpareBytes = getSpareBytes();
+    var queues = new Usage(replicas.values().stream().mapToLong(HostedReplica::getQueueBytes));
+    var tombstones =
+        new Usage(
+            replicas.values().stream()
+                .mapToLong(replica -> replica.getReplica().getStore().getTombstoneBytes()));
     replicas.forEach(
         (partition, replica) ->
             limitsByPartition.set(
@@ -102,7 +105,9 @@ final class DiskBudget {
                 computeLimits(
                     replica.getRaftGroup().getStatus().membership().voters(),
                     localSpareBytes,
-                    nodeId -> nodeId == localNodeId ? null : spareBytesByNode.apply(nodeId))));
+                    nodeId -> nodeId == localNodeId ? null : spareBytesByNode.apply(nodeId),
+                    queues,
+                    tombstones)));
     if (++updateCount % UPDATES_PER_RECLAIM == 0) {
       // A quota can end before the free space does.
       store.reclaimSpace(localSpareBytes, minFreeBytes);
@@ -110,11 +115,11 @@ final class DiskBudget {
   }
 
   /**
-   * Fullsync replaces a queue, so the fullest disk bounds it. Tombstones also decide conflicts, so
-   * a minority neither removes them nor stops the writes.
+   * Fullsync replaces a queue, so the fullest disk bounds it. Nothing replaces the tombstones that
+   * lost writes need, so they may use half of the reserve, and a minority does not remove them.
    */
   private Limits computeLimits(
-      List<Integer> voters, long localSpareBytes, IntFunction<@Nullable Long> spareBytesByPeer) {
+      List<Integer> voters, long localSpareBytes, IntFunction<@Nullable Long> spareBytesByPeer, Usage queues, Usage tombstones) {
     List<Long> descendingBytes =
         Stream.concat(
                 Stream.of(localSpareBytes),
@@ -126,11 +131,30 @@ final class DiskBudget {
     return new Limits(
         majorityBytes == FULL,
         configuredBounds.withBoundsBelow(
-            computeShareBytes(descendingBytes.getLast()),
-            computeShareBytes(Math.min(majorityBytes, localSpareBytes))));
+            queues.computeBound(descendingBytes.getLast()),
+            tombstones.computeBound(
+                Math.max(minFreeBytes / 2, Math.min(majorityBytes, localSpareBytes)))));
   }
 
-  private long computeShareBytes(long spareBytes) {
-    return Math.max(MIN_BOUND_BYTES, spareBytes) / maxReplicasPerNode;
+  /** The sizes of the queues, or of the tombstones, of this node's replicas. */
+  private static final class Usage {
+    private final long[] ascendingBytes;
+
+    Usage(LongStream byteCounts) {
+      ascendingBytes = byteCounts.sorted().toArray();
+    }
+
+    /** Returns the highest bound per replica with which all of them fit into {@code spareBytes}. */
+    long computeBound(long spareBytes) {
+      long remainingBytes = Math.max(MIN_TOTAL_BYTES, spareBytes);
+      for (int index = 0; index < ascendingBytes.length - 1; index++) {
+        long shareBytes = remainingBytes / (ascendingBytes.length - index);
+        if (ascendingBytes[index] > shareBytes) {
+          return shareBytes;
+        }
+        remainingBytes -= ascendingBytes[index];
+      }
+      return remainingBytes;
+    }
   }
 }

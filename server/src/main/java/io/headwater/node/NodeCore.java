@@ -419,8 +419,8 @@ public final class NodeCore implements KeyValueService {
     @Override
     public void applySettings(Settings settings) {
       settings.linkAddresses().forEach(links::setLinkAddresses);
-      int replicaCount = settings.maxReplicasPerNode();
-      diskBudget.setConfiguredBounds(createReplicationConfig(config, replicaCount), replicaCount);
+      diskBudget.setConfiguredBounds(
+          createReplicationConfig(config, settings.maxReplicasPerNode()));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.headwater.replication;
 
+import io.headwater.transport.ClusterVersionRange;
+import io.headwater.record.LeafRange;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.log.PartitionRole;
@@ -88,7 +90,20 @@ final class InboundHandshake {
         reset ? 0 : state.sink.runId,
         merged.periods(),
         InflatedDeltas.DEFLATER_FINGERPRINT,
-        scope.getHeapShareBytes());
+        scope.getHeapShareBytes(),
+        isDiskFull()
+            ? context.getStore().summarizeLeaves(LeafRange.ALL).recordBytes()
+            : SinkMessage.Hello.NO_LIMIT);
+  }
+
+  /** Returns whether the source needs a new {@code Hello} to stop or to start its stream. */
+  boolean isDiskStateOutdated() {
+    return hello != null && (hello.isDiskFull() ? !started && !isDiskFull() : isDiskFull());
+  }
+
+  private boolean isDiskFull() {
+    return context.getReplica().getContext().diskFull().getAsBoolean()
+        && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5;
   }
 
   /**

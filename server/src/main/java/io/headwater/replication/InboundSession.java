@@ -91,7 +91,12 @@ final class InboundSession implements InboundPipeline.Handler {
 
   /** Continues with packets that have waited for the link to the source, or for log entries. */
   void runTick() {
-    pipeline.processInbox();
+    if (handshake.isDiskStateOutdated()) {
+      channel.sendMessage(new SinkMessage.Reset());
+      onReset();
+    } else {
+      pipeline.processInbox();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.record.LeafRange;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
@@ -50,6 +51,13 @@ final class OutboundSession {
 
   private Phase phase = new Opening(FIRST_HANDSHAKE_HEARTBEAT_INTERVAL);
   private long confirmedOffset;
+
+  /** See {@link SinkMessage.Hello#maxRecordBytes}. */
+  private long maxRecordBytes = SinkMessage.Hello.NO_LIMIT;
+
+  /** Whether the accepted {@code Hello} waits until the partition fits into the sink's disk. */
+  private boolean awaitingSpace;
+
 
   /** The last drain for which this session has sent a packet, and that packet's offset. */
   private long probedDrainRevision;
@@ -161,6 +169,12 @@ final class OutboundSession {
   }
 
   void runTick() {
+    if (awaitingSpace && phase instanceof Starting(SinkMessage.Hello hello)) {
+      beginRunIfSinkHasSpace(hello);
+    } else if (phase instanceof Streaming && exceedsSinkSpace()) {
+      sink.closeSession();
+      return;
+    }
     if (phase instanceof Streaming streaming) {
       streaming.stream.sendStream(false);
       streaming.fullsync.advanceFullsync();
@@ -256,8 +270,21 @@ final class OutboundSession {
     }
     phase = new Starting(received);
     if (sink.acceptHello(received, window::sendMessage)) {
+      maxRecordBytes = received.maxRecordBytes();
+      beginRunIfSinkHasSpace(received);
+    }
+  }
+
+  private void beginRunIfSinkHasSpace(SinkMessage.Hello received) {
+    awaitingSpace = exceedsSinkSpace();
+    if (!awaitingSpace) {
       beginRun(received);
     }
+  }
+
+  private boolean exceedsSinkSpace() {
+    return maxRecordBytes != SinkMessage.Hello.NO_LIMIT
+        && context.getStore().summarizeLeaves(LeafRange.ALL).recordBytes() > maxRecordBytes;
   }
 
   private void beginRun(SinkMessage.Hello received) {
@@ -273,7 +300,8 @@ final class OutboundSession {
 
   /** Each group with a gap is repaired from its own position; the others continue in the stream. */
   private void startStream(SinkMessage.Hello received, long runId) {
-    boolean replays = isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
+    // The backlog of a full sink may grow the partition before it shrinks it.
+    boolean replays = !received.isDiskFull() && isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
     Version start = replays ? received.position() : context.getAppliedState().position();
     sink.getBacklog().countOverflow();
     received.openStartGap(received.coverage(), start);

@@ -40,6 +40,28 @@ class LowDiskSpaceTest {
   }
 
   @Test
+  void fullDiskKeepsTheTombstonesAndTheQueueOfOneBusyPartition() {
+    var deployment = new CoreDeployment(1, List.of("a", "b"), 1, 64);
+    deployment.waitUntilReady();
+    deployment.waitUntilStreaming("a-1");
+    deployment.cutSite("b");
+    for (int index = 0; index < 1000; index++) {
+      String key = "{tag}" + "%0500d".formatted(index);
+      deployment.writeKey("a-1", key);
+      deployment.deleteKey("a-1", key);
+    }
+    long tombstoneBytes = deployment.getStatus("a-1").tombstoneBytes();
+    assertThat(tombstoneBytes).isGreaterThan(1_000_000);
+
+    deployment.hosts.get("a-1").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+
+    SiteStatus status = deployment.getStatus("a-1");
+    assertThat(status.tombstoneBytes()).isEqualTo(tombstoneBytes);
+    assertThat(status.sinks().getFirst().queueOverflowCount()).isZero();
+  }
+
+  @Test
   void refusesGrowthUnlessMostReplicasHaveSpace() {
     var deployment = new CoreDeployment(1, List.of("a"), 3, 1);
     deployment.waitUntilReady();
@@ -62,6 +84,36 @@ class LowDiskSpaceTest {
     deployment.simulator.runFor(Duration.ofSeconds(5));
     assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "key")))
         .isEqualTo(Failure.DISK_FULL);
+  }
+
+  @Test
+  void fullSinkDoesNotGrowButAppliesLaterDeletes() {
+    var sites = new TakeoverScript("");
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
+    sites.writeRandomValues("a", keys.subList(0, 100), 1000);
+    sites.waitUntilStreaming("a");
+    sites.deployment.hosts.get("b-1").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    sites.runForSeconds(5);
+    sites.deployment.deleteKey("a-1", "key0");
+    sites.runForSeconds(1);
+    assertThat(sites.deployment.hasKey("b-1", "key0")).isFalse();
+
+    sites.writeRandomValues("a", keys.subList(100, 110), 1000);
+    sites.runForSeconds(1);
+    long keyCount = sites.getReplica("b").getStore().getKeyCount();
+    sites.writeRandomValues("a", keys.subList(110, 200), 1000);
+    sites.runForSeconds(10);
+    assertThat(sites.getReplica("b").getStore().getKeyCount()).isEqualTo(keyCount);
+
+    keys.subList(0, 190).forEach(key -> sites.deployment.deleteKey("a-1", key));
+    sites.waitUntilStreaming("a");
+    assertThat(sites.listPublishedKeys("b", keys)).isEqualTo(keys.subList(190, 200));
+
+    sites.writeRandomValues("a", keys, 1000);
+    sites.runForSeconds(5);
+    sites.deployment.hosts.get("b-1").disk.setFreeBytes(2 * MIN_FREE_BYTES);
+    sites.waitUntilStreaming("a");
+    assertThat(sites.listPublishedKeys("b", keys)).isEqualTo(keys);
   }
 
   @Test

@@ -68,6 +68,9 @@ public sealed interface SinkMessage extends Message {
    * @param deflaterFingerprint the source sends inflated deltas only if it has the same one
    * @param heapShareBytes what the sink can hold of this session's {@link KeyReferences}, and of
    *     its fullsync requests
+   * @param maxRecordBytes if the sink's disk is full, the size of its records. The source then
+   *     sends only its current state, and only while that is no larger. It is omitted if it is
+   *     {@link #NO_LIMIT}, as before {@code cluster_version} 2.
    */
   record Hello(
       long nonce,
@@ -76,8 +79,11 @@ public sealed interface SinkMessage extends Message {
       long runId,
       List<SourcePeriod> periods,
       int deflaterFingerprint,
-      long heapShareBytes)
+      long heapShareBytes,
+      long maxRecordBytes)
       implements SinkMessage {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
     static Hello readFrom(ByteReader reader) {
       return new Hello(
           reader.readLong(),
@@ -86,7 +92,12 @@ public sealed interface SinkMessage extends Message {
           reader.readLong(),
           reader.readList(SourcePeriod::readFrom),
           reader.readInt(),
-          reader.readVarint());
+          reader.readVarint(),
+          reader.getRemaining() > 0 ? reader.readVarint() : NO_LIMIT);
+    }
+
+    public boolean isDiskFull() {
+      return maxRecordBytes != NO_LIMIT;
     }
 
     /** Opens the gap in {@code sinkCoverage} that a move to {@code start} leaves. */
@@ -107,6 +118,9 @@ public sealed interface SinkMessage extends Message {
       coverage.writeTo(writer);
       writer.writeLong(runId).writeList(periods, SourcePeriod::writeTo);
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
+      if (isDiskFull()) {
+        writer.writeVarint(maxRecordBytes);
+      }
     }
   }
 
