@@ -1,6 +1,5 @@
 package io.headwater.node;
 
-import java.util.stream.LongStream;
 import io.headwater.cluster.model.LocalNode.HostedReplica;
 import io.headwater.raft.RaftHost;
 import io.headwater.replication.state.ReplicationConfig;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +119,11 @@ final class DiskBudget {
    * lost writes need, so they may use half of the reserve, and a minority does not remove them.
    */
   private Limits computeLimits(
-      List<Integer> voters, long localSpareBytes, IntFunction<@Nullable Long> spareBytesByPeer, Usage queues, Usage tombstones) {
+      List<Integer> voters,
+      long localSpareBytes,
+      IntFunction<@Nullable Long> spareBytesByPeer,
+      Usage queues,
+      Usage tombstones) {
     List<Long> descendingBytes =
         Stream.concat(
                 Stream.of(localSpareBytes),

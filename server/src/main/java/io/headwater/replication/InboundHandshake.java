@@ -1,12 +1,11 @@
 package io.headwater.replication;
 
-import io.headwater.transport.ClusterVersionRange;
-import io.headwater.record.LeafRange;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.delta.InflatedDeltas;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
 import io.headwater.partition.repair.Quarantine;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.LostWriteExporter;
 import io.headwater.replication.protocol.Coverage;
@@ -24,6 +23,7 @@ import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.replication.takeover.LossWindows;
+import io.headwater.transport.ClusterVersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

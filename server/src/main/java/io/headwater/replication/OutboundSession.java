@@ -1,9 +1,9 @@
 package io.headwater.replication;
 
-import io.headwater.record.LeafRange;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Packet;
 import io.headwater.link.Statement;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.Fullsync;
 import io.headwater.replication.protocol.History;
@@ -57,7 +57,6 @@ final class OutboundSession {
 
   /** Whether the accepted {@code Hello} waits until the partition fits into the sink's disk. */
   private boolean awaitingSpace;
-
 
   /** The last drain for which this session has sent a packet, and that packet's offset. */
   private long probedDrainRevision;
@@ -301,7 +300,10 @@ final class OutboundSession {
   /** Each group with a gap is repaired from its own position; the others continue in the stream. */
   private void startStream(SinkMessage.Hello received, long runId) {
     // The backlog of a full sink may grow the partition before it shrinks it.
-    boolean replays = !received.isDiskFull() && isInQueue(received) && CatchUpPolicy.shouldReplay(context, received);
+    boolean replays =
+        !received.isDiskFull()
+            && isInQueue(received)
+            && CatchUpPolicy.shouldReplay(context, received);
     Version start = replays ? received.position() : context.getAppliedState().position();
     sink.getBacklog().countOverflow();
     received.openStartGap(received.coverage(), start);

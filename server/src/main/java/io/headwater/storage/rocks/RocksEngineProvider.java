@@ -315,6 +315,19 @@ public final class RocksEngineProvider implements EngineProvider {
     }
   }
 
+  /**
+   * Throws unless a migration may set the files in {@code directory} aside. It could not reopen
+   * them later, and a read error may be transient and affect all replicas.
+   */
+  void requireReplaceableDamage(DamagedDataException damage, Path directory) {
+    requireOtherReplicas(damage);
+    if (damage.isReadError()) {
+      throw DamagedDataException.createReadError(
+          "the migration cannot read %s, and continues at the next start; if the error persists and other nodes are healthy, delete that directory: %s"
+              .formatted(directory, damage.getMessage()));
+    }
+  }
+
   /** Returns after all calls of {@code action} have ended, or then throws the exception of one. */
   static <T> void runInParallel(List<T> items, Consumer<T> action) {
     try (ExecutorService executor = createExecutor("storage-open-", OPEN_THREAD_COUNT)) {

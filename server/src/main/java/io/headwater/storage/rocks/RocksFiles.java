@@ -135,10 +135,22 @@ public final class RocksFiles {
     linkFiles(source, target, RocksFiles::isDataFile);
   }
 
+  /** Throws {@link DamagedDataException} if the device cannot read a closed database's manifest. */
+  static void requireReadableManifest(Path directory) {
+    for (String name : listNames(directory)) {
+      if (isManifestFile(name)) {
+        runOnDirectory(directory, () -> readManifestFile(directory, name));
+      }
+    }
+  }
+
   private static void copyManifestFile(Path source, Path target, String name) throws IOException {
-    byte[] content;
+    DurableFiles.createFile(target.resolve(name), readManifestFile(source, name));
+  }
+
+  private static byte[] readManifestFile(Path source, String name) throws IOException {
     try {
-      content = Files.readAllBytes(source.resolve(name));
+      return Files.readAllBytes(source.resolve(name));
     } catch (IOException exception) {
       if (FileDisk.isDeviceError(String.valueOf(exception.getMessage()))) {
         throw DamagedDataException.createReadError(
@@ -146,7 +158,6 @@ public final class RocksFiles {
       }
       throw exception;
     }
-    DurableFiles.createFile(target.resolve(name), content);
   }
 
   /** Creates durable hard links in {@code target} to the selected files of {@code source}. */

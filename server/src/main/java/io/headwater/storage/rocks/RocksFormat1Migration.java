@@ -111,7 +111,7 @@ final class RocksFormat1Migration {
         }
       }
     } catch (DamagedDataException damage) {
-      provider.requireOtherReplicas(damage);
+      provider.requireReplaceableDamage(damage, directory);
       Path quarantine = directory.resolve(RocksDirectory.DAMAGED_NAME);
       RocksFiles.runOnDirectory(directory, () -> quarantineFiles(quarantine));
       LOGGER.error(
@@ -161,7 +161,7 @@ final class RocksFormat1Migration {
         new Format1Converter(partition).copyRows(store);
       }
     } catch (DamagedDataException damage) {
-      if (!provider.isReplicated()) {
+      if (!provider.isReplicated() || damage.isReadError()) {
         throw damage;
       }
       LOGGER.error(

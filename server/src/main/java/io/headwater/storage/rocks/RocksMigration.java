@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -84,6 +86,9 @@ final class RocksMigration {
   /** The largest first. */
   private final List<OldDatabase> databases = new ArrayList<>();
 
+  /** The errors that hide the format of a database, by the directory of its partition. */
+  private final Map<Path, DamagedDataException> unreadableManifests = new TreeMap<>();
+
   RocksMigration(
       RocksEngineProvider provider,
       IntFunction<PartitionStore> stores,
@@ -122,6 +127,9 @@ final class RocksMigration {
 
   /** Returns once no old database remains. Only {@link #readHeader} may have opened a partition. */
   void migrateStore() {
+    if (!databases.isEmpty() || !host.areEarlierReleasesExcluded()) {
+      unreadableManifests.forEach((path, error) -> provider.requireReplaceableDamage(error, path));
+    }
     if (databases.isEmpty() && !format1.hasFiles()) {
       host.excludeEarlierReleases();
       return;
@@ -169,11 +177,17 @@ final class RocksMigration {
     partition.deleteTemporaryFiles();
     try {
       Path generation = partition.recoverCurrentGeneration();
-      if (generation != null && LegacyDatabase.hasLegacyFamilies(generation)) {
-        addDatabase(groupId, generation, true);
+      if (generation != null) {
+        RocksFiles.requireReadableManifest(generation);
+        if (LegacyDatabase.hasLegacyFamilies(generation)) {
+          addDatabase(groupId, generation, true);
+        }
       }
     } catch (DamagedDataException damage) {
       // The partition's engine meets the same damage, and handles it.
+      if (damage.isReadError()) {
+        unreadableManifests.put(partition.getPath(), damage);
+      }
     }
     for (String name : RocksFiles.listNames(partition.getPath())) {
       Path copy = partition.getPath().resolve(name);
@@ -300,7 +314,7 @@ final class RocksMigration {
           });
       hooks.onStepFinished(Step.DATABASE_COMMITTED);
     } catch (DamagedDataException damage) {
-      provider.requireOtherReplicas(damage);
+      provider.requireReplaceableDamage(damage, old.generation ? partition.getPath() : source);
       LOGGER.error(
           "partition={} is damaged; {} and will be refilled from other nodes: {}",
           old.groupId,

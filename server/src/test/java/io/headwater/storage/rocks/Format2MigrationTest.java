@@ -259,6 +259,25 @@ class Format2MigrationTest {
     assertThat(listSubdirectories(directory, 1)).containsExactly(RocksDirectory.DAMAGED_NAME);
   }
 
+  @Test
+  void readErrorStopsTheMigrationUntilTheFilesAreReadable() throws Exception {
+    PartitionModel model = writeDatabase(0, "1");
+    Path currentFile = directory.resolve("0/1/CURRENT");
+    byte[] content = Files.readAllBytes(currentFile);
+    Files.delete(currentFile);
+    // Reading an unmapped address yields EIO.
+    Files.createSymbolicLink(currentFile, Path.of("/proc/self/mem"));
+    assertThatThrownBy(() -> openStore(directory, new RecordingHost(true)))
+        .hasMessageContaining("continues at the next start");
+
+    Files.delete(currentFile);
+    Files.write(currentFile, content);
+
+    try (NodeStore store = openStore(directory, new RecordingHost(true))) {
+      verifyPartition(model, store.openPartition(0));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"file", "missing key", "record"})
   void damageInTheOnlyCopyStopsTheMigrationBeforeAnyChange(String damage) throws Exception {
