@@ -67,6 +67,28 @@ class NodeCommandsTest {
     assertThat(idleClient.callCommand("KEYS *").elements()).isEmpty();
   }
 
+  /** The client may have dropped that node by a refresh on another connection. */
+  @Test
+  void keysCoversAPartitionWhoseLeaderWasAbsentSinceTheConnectionLastSawIt() throws IOException {
+    server.peersAnswerScans = true;
+    client.callCommand("SET a 1");
+    server.setLeaders(false, partition -> partition == 0 ? 1 : 0);
+    WireClient idleClient = server.connectClient();
+    idleClient.callCommand("KEYS *");
+    server.setLeaders(false, _ -> 0, 1);
+    idleClient.callCommand("KEYS *");
+    server.setLeaders(false, _ -> 1);
+    await()
+        .until(
+            () -> {
+              server.clockOffsetNanos.addAndGet(Duration.ofMinutes(12).toNanos());
+              client.callCommand("CLUSTER SLOTS");
+              return client.callCommand("KEYS *").elements().isEmpty();
+            });
+
+    assertThat(idleClient.callCommand("KEYS *").getTexts()).containsExactly("a");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SCAN 0", "KEYS *", "RANDOMKEY"})
   void scanReportsAnUnconfirmedSynchronousKey(String command) throws IOException {

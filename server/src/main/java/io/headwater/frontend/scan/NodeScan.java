@@ -33,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +161,7 @@ public final class NodeScan {
   }
 
   private void startInScope(Consumer<BitSet> firstStep) {
-    BitSet partitions = scope.getPartitions(topology, session.getSettings().getKnownTopology());
+    BitSet partitions = scope.getPartitions(topology, session.getSettings().getKnownTopology(), session.getSettings().getKnownTopologyNanos());
     if (partitions.isEmpty() && node.service().isLoading()) {
       failRequest(0);
     } else {
@@ -352,7 +353,16 @@ public final class NodeScan {
     finishWithError(
         node.service().isLoading()
             ? ClientErrors.LOADING_ERROR
-            : "TRYAGAIN Partition " + partition + " is unavailable or has moved to another node");
+            : "TRYAGAIN Partition " + selectReportedPartition(partition) + " is unavailable or has moved to another node");
+  }
+
+  /** Partitions without a leader time out in any order, so an error names the lowest of them. */
+  private int selectReportedPartition(int failedPartition) {
+    List<Topology.Partition> partitions = node.getTopology().partitions();
+    return IntStream.range(0, Math.min(failedPartition, partitions.size()))
+        .filter(index -> partitions.get(index).leader() == null)
+        .findFirst()
+        .orElse(failedPartition);
   }
 
   private void finishWithError(String message) {

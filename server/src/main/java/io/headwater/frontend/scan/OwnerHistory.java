@@ -62,6 +62,12 @@ final class OwnerHistory {
     return ownership != null && ownership.late && isRecent(ownership, nowNanos);
   }
 
+  /** Returns whether {@code node} has returned as a leader, or was added, after {@code nanos}. */
+  synchronized boolean hasJoinedAfter(Node node, long nanos) {
+    Ownership ownership = ownershipsByNodeId.get(node.nodeId());
+    return ownership != null && ownership.late && ownership.startNanos - nanos > 0;
+  }
+
   /** Returns whether a node began to lead recently, and after {@code connectNanos}. */
   synchronized boolean hasNewOwnerSince(long connectNanos, long nowNanos) {
     return ownershipsByNodeId.values().stream()

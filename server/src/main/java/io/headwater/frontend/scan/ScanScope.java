@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -57,16 +58,19 @@ public final class ScanScope {
   }
 
   /**
-   * Returns the partitions for a client that may still use {@code knownTopology}. Includes each one
+   * Returns the partitions for a client that may use {@code knownTopology}, or any topology since its time {@code knownNanos}. Includes each one
    * without a leader, because no other node may answer for it.
    */
-  synchronized BitSet getPartitions(Topology topology, Topology knownTopology) {
+  synchronized BitSet getPartitions(Topology topology, Topology knownTopology, long knownNanos) {
+    owners.recordTopology(topologies.get(), nanoClock.getAsLong());
     Set<Integer> knownOwnerIds =
         knownTopology.partitions().stream()
             .map(Partition::leader)
             .filter(leader -> leader != null && leader.reachable())
             .map(Node::nodeId)
             .collect(Collectors.toSet());
+    Predicate<Node> mayBeUnknown =
+        node -> !knownOwnerIds.contains(node.nodeId()) || owners.hasJoinedAfter(node, knownNanos);
     BitSet partitions = new BitSet();
     for (int index = 0; index < topology.partitions().size(); index++) {
       Partition partition = topology.partitions().get(index);
@@ -76,7 +80,7 @@ public final class ScanScope {
           index,
           !released
               || !hasRemoteLeader(topology, partition)
-              || (!knownOwnerIds.contains(Objects.requireNonNull(partition.leader()).nodeId())
+              || (mayBeUnknown.test(Objects.requireNonNull(partition.leader()))
                   && mayHaveOwnedSince(knownTopology, index, partition)));
     }
     return partitions;

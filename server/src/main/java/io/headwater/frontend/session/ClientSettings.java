@@ -20,12 +20,14 @@ public final class ClientSettings {
   private volatile String libraryVersion = "";
   private volatile ClientProfile profile = ClientProfile.DEFAULT;
   private volatile Topology knownTopology;
+  private volatile long knownTopologyNanos;
 
   public ClientSettings(long id, Clock clock, Topology topology) {
     knownTopology = topology;
     this.id = id;
     this.clock = clock;
     startNanos = clock.getNanoTime();
+    knownTopologyNanos = startNanos;
   }
 
   public long getId() {
@@ -41,7 +43,13 @@ public final class ClientSettings {
     return knownTopology;
   }
 
+  /** Returns the time of {@link #getKnownTopology}. */
+  public long getKnownTopologyNanos() {
+    return knownTopologyNanos;
+  }
+
   public void setKnownTopology(Topology topology) {
+    knownTopologyNanos = clock.getNanoTime();
     knownTopology = topology;
   }
 

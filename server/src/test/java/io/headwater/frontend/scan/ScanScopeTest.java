@@ -93,6 +93,6 @@ class ScanScopeTest {
   private boolean isCoveredAfter(Duration delay) {
     nowNanos += delay.toNanos();
     scope.releasePartitions();
-    return scope.getPartitions(topology, topology).get(0);
+    return scope.getPartitions(topology, topology, nowNanos).get(0);
   }
 }
