@@ -6,23 +6,23 @@ import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link ConfirmationQuery}s that wait at a partition's leader. */
 final class ConfirmationWaiters {
-  /** Which writes a query is about. */
-  enum Scope {
-    /** Those of the present history through its position. */
-    POSITION,
-    /** Also those that the site had acknowledged and has rolled back. */
-    SITE
-  }
-
+  /**
+   * A query that is not answered yet.
+   *
+   * @param siteWaitAge for a query about all writes that the site has acknowledged, the age of its
+   *     wait at {@code startNanos}; null for one about its position alone
+   */
   private record Waiter(
       ConfirmationQuery query,
-      Scope scope,
+      @Nullable Duration siteWaitAge,
       long startNanos,
       CompletableFuture<Confirmation> result) {}
 
@@ -40,8 +40,11 @@ final class ConfirmationWaiters {
     this.replies = replies;
   }
 
-  void addWaiter(ConfirmationQuery query, Scope scope, CompletableFuture<Confirmation> result) {
-    var waiter = new Waiter(query, scope, context.clock().getNanoTime(), result);
+  void addWaiter(
+      ConfirmationQuery query,
+      @Nullable Duration siteWaitAge,
+      CompletableFuture<Confirmation> result) {
+    var waiter = new Waiter(query, siteWaitAge, context.clock().getNanoTime(), result);
     if (!tryAnswerWaiter(waiter)) {
       waiters.add(waiter);
       view.getSinkNames().forEach(replies::scheduleFlush);
@@ -81,12 +84,12 @@ final class ConfirmationWaiters {
 
   private boolean tryAnswerWaiter(Waiter waiter) {
     ConfirmationQuery query = waiter.query;
-    boolean coversSite = waiter.scope == Scope.SITE;
-    boolean rolledBack = coversSite && view.hasLostWrites();
+    Duration siteWaitAge = waiter.siteWaitAge;
+    boolean rolledBack = siteWaitAge != null && view.hasLostWrites();
     Set<String> sinkNames =
-        rolledBack || (coversSite && view.isListingLostWrites())
-            ? Set.of()
-            : view.listConfirmedSinks(query.position());
+        siteWaitAge == null
+            ? view.listConfirmedSinks(query.position())
+            : listSinksOfSiteWait(query.position(), waiter.startNanos - siteWaitAge.toNanos());
     // Libraries probe with WAIT 0, whose count of 0 claims nothing.
     if (view.isLost(query.position()) || (rolledBack && query.requiredCount() > 0)) {
       waiter.result.complete(Confirmation.LOST);
@@ -95,5 +98,21 @@ final class ConfirmationWaiters {
       waiter.result.complete(new Confirmation(sinkNames, false));
     }
     return waiter.result.isDone();
+  }
+
+  /**
+   * Returns the sinks that hold every write that the site acknowledged before {@code waitNanos}.
+   */
+  private Set<String> listSinksOfSiteWait(Version position, long waitNanos) {
+    if (view.hasLostWrites() || view.isListingLostWrites()) {
+      return Set.of();
+    }
+    Set<String> sinkNames = new HashSet<>(view.listConfirmedSinks(position));
+    for (String site : view.getSinkNames()) {
+      if (!view.confirmUnchangedWrites(site, position, waitNanos)) {
+        sinkNames.remove(site);
+      }
+    }
+    return sinkNames;
   }
 }

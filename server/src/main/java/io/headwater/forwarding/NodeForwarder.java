@@ -3,7 +3,6 @@ package io.headwater.forwarding;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.command.Arguments;
 import io.headwater.command.Task;
-import io.headwater.forwarding.ConfirmationWaiters.Scope;
 import io.headwater.forwarding.SiteConfirmationQuery.Answer;
 import io.headwater.keyspace.Failure;
 import io.headwater.link.Packet;
@@ -16,6 +15,7 @@ import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.state.SinkSets;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.HeapBudget;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -88,15 +88,15 @@ public final class NodeForwarder implements CrossSiteService {
 
   /** Like {@link #awaitConfirmations}, but fails unless this node leads {@code partition}. */
   public CompletableFuture<Confirmation> queryLocalLeader(int partition, ConfirmationQuery query) {
-    return queryLocalLeader(partition, query, Scope.POSITION);
+    return queryLocalLeader(partition, query, null);
   }
 
   private CompletableFuture<Confirmation> queryLocalLeader(
-      int partition, ConfirmationQuery query, Scope scope) {
+      int partition, ConfirmationQuery query, @Nullable Duration siteWaitAge) {
     var result = new CompletableFuture<Confirmation>();
     runOnLeader(
         partition,
-        forwarder -> forwarder.waiters.addWaiter(query, scope, result),
+        forwarder -> forwarder.waiters.addWaiter(query, siteWaitAge, result),
         () -> result.completeExceptionally(new ReplicationControl.NotLeaderException(partition)));
     return result;
   }
@@ -119,7 +119,7 @@ public final class NodeForwarder implements CrossSiteService {
                         partition,
                         new ConfirmationQuery(
                             position, query.requiredCount(), query.timeoutMillis()),
-                        Scope.SITE)
+                        Duration.ofMillis(query.ageMillis()))
                     .thenApply(confirmation -> new Answer(position, confirmation)));
   }
 

@@ -183,6 +183,24 @@ public final class LeaderView {
     };
   }
 
+  /**
+   * At the source, returns whether {@code site} is known to have followed it after each write
+   * before {@code beforeNanos} that left the partition at {@code position} without a change. If
+   * not, it asks that sink. A successor could otherwise have changed what such a write relied on.
+   */
+  public boolean confirmUnchangedWrites(String site, Version position, long beforeNanos) {
+    PartitionLeader leader = context.leader();
+    SinkTracker sink = findSink(site);
+    if (sink == null
+        || position.isAfter(leader.getUnchangedWritePosition())
+        || sink.getRecord().completePosition.isAfter(position)) {
+      return true;
+    }
+    long writeNanos = leader.getUnchangedWriteNanos();
+    return sink.getConfirmations()
+        .confirmContactAfter(writeNanos - beforeNanos < 0 ? writeNanos : beforeNanos);
+  }
+
   void runTick() {
     completeThrough = role.get() instanceof SinkRole sink ? sink.getCompleteThrough() : null;
     reportProgress();

@@ -65,6 +65,7 @@ final class OutboundSession {
   private long lastReceiveNanos;
   private long probeMillis = -1;
   private SinkMessage.@Nullable Ack lastAck;
+  private final ContactProbes contactProbes;
 
   OutboundSession(LeaderContext context, SinkTracker sink, long resetId) {
     this.context = context;
@@ -78,6 +79,8 @@ final class OutboundSession {
             sink.getName());
     this.connectionNumber = window.getLink().getConnectionNumber();
     this.openNanos = context.getNanoTime();
+    this.contactProbes = sink.getConfirmations().getContactProbes();
+    contactProbes.beginSession(openNanos);
     this.liveness = new StreamLiveness(context, window.getLink());
 
     window.sendMessage(new SourceMessage.Open(context.state().history, resetId, joining));
@@ -106,7 +109,8 @@ final class OutboundSession {
   void requestAck() {
     if (phase instanceof Streaming streaming) {
       streaming.stream.sendStream(true);
-      window.sendMessage(new SourceMessage.AckRequest());
+      contactProbes.addProbe(
+          window.sendMessage(new SourceMessage.AckRequest()), context.getNanoTime());
       window.getLink().flushPackets();
     }
   }
@@ -347,6 +351,7 @@ final class OutboundSession {
         sink.getRecord().resetId = resetId;
       }
       lastAck = ack;
+      contactProbes.recordAck(ack.offset());
       sink.recordAck(ack, stream.getGaps().getCoverage());
       stream.resumeStream();
       fullsync.advanceFullsync();

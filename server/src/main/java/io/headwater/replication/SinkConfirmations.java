@@ -10,7 +10,10 @@ import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.synchronous.ConfirmingSink;
 import org.jspecify.annotations.Nullable;
 
-/** What one sink's current session confirms for the writes of synchronous keys. */
+/**
+ * What one sink's current session confirms for the writes of synchronous keys, and for {@code
+ * WAIT}.
+ */
 final class SinkConfirmations implements ConfirmingSink {
   /** A write behind a longer backlog would probably time out, which is worse than a refusal. */
   private static final long MAX_STREAM_DELAY_MILLIS = 2000;
@@ -18,11 +21,27 @@ final class SinkConfirmations implements ConfirmingSink {
   private final LeaderContext context;
   private final SinkTracker sink;
   private final SiteLink link;
+  private final ContactProbes contactProbes = new ContactProbes();
 
   SinkConfirmations(LeaderContext context, SinkTracker sink, SiteLink link) {
     this.context = context;
     this.sink = sink;
     this.link = link;
+  }
+
+  ContactProbes getContactProbes() {
+    return contactProbes;
+  }
+
+  /**
+   * Returns whether the sink has acknowledged a packet that was sent after {@code nanos}, and
+   * otherwise asks it to.
+   */
+  boolean confirmContactAfter(long nanos) {
+    if (contactProbes.needsProbe(nanos)) {
+      requestConfirmation();
+    }
+    return contactProbes.hasContactAfter(nanos);
   }
 
   @Override

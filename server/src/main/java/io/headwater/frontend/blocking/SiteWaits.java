@@ -109,7 +109,10 @@ final class SiteWaits {
           crossSite
               .awaitSiteConfirmations(
                   new SiteConfirmationQuery(
-                      Map.copyOf(positions), condition.requiredCount, queryMillis))
+                      Map.copyOf(positions),
+                      condition.requiredCount,
+                      queryMillis,
+                      getElapsedMillis()))
               .exceptionally(_ -> Map.of())
               .thenAcceptAsync(this::receiveAnswers, scheduler);
     }
@@ -138,8 +141,11 @@ final class SiteWaits {
     }
 
     private long getRemainingMillis() {
-      return condition.timeoutMillis
-          - TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - startNanos);
+      return condition.timeoutMillis - getElapsedMillis();
+    }
+
+    private long getElapsedMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - startNanos);
     }
   }
 }

@@ -161,7 +161,11 @@ public final class NodeScan {
   }
 
   private void startInScope(Consumer<BitSet> firstStep) {
-    BitSet partitions = scope.getPartitions(topology, session.getSettings().getKnownTopology(), session.getSettings().getKnownTopologyNanos());
+    BitSet partitions =
+        scope.getPartitions(
+            topology,
+            session.getSettings().getKnownTopology(),
+            session.getSettings().getKnownTopologyNanos());
     if (partitions.isEmpty() && node.service().isLoading()) {
       failRequest(0);
     } else {
@@ -353,7 +357,9 @@ public final class NodeScan {
     finishWithError(
         node.service().isLoading()
             ? ClientErrors.LOADING_ERROR
-            : "TRYAGAIN Partition " + selectReportedPartition(partition) + " is unavailable or has moved to another node");
+            : "TRYAGAIN Partition "
+                + selectReportedPartition(partition)
+                + " is unavailable or has moved to another node");
   }
 
   /** Partitions without a leader time out in any order, so an error names the lowest of them. */

@@ -58,8 +58,9 @@ public final class ScanScope {
   }
 
   /**
-   * Returns the partitions for a client that may use {@code knownTopology}, or any topology since its time {@code knownNanos}. Includes each one
-   * without a leader, because no other node may answer for it.
+   * Returns the partitions for a client that may use {@code knownTopology}, or any topology since
+   * its time {@code knownNanos}. Includes each one without a leader, because no other node may
+   * answer for it.
    */
   synchronized BitSet getPartitions(Topology topology, Topology knownTopology, long knownNanos) {
     owners.recordTopology(topologies.get(), nanoClock.getAsLong());

@@ -20,6 +20,9 @@ public final class PartitionLeader {
   private final LeaderScheduler scheduler;
   private Supplier<@Nullable Failure> admissionCheck = () -> Failure.UNAVAILABLE;
 
+  private Version unchangedWritePosition;
+  private long unchangedWriteNanos;
+
   public PartitionLeader(
       ReplicaView replica, RaftGroup group, long term, LeaderScheduler scheduler) {
     this.replica = replica;
@@ -29,6 +32,24 @@ public final class PartitionLeader {
     entryBuilder =
         new EntryBuilder(
             pendingState, group, term, replica.getContext().proposalBudget().openAccount());
+    // An earlier leader may have acknowledged one.
+    recordUnchangedWrite();
+  }
+
+  /** Notes a write that has not advanced the position, so that no position proves its receipt. */
+  public void recordUnchangedWrite() {
+    unchangedWritePosition = pendingState.getState().position();
+    unchangedWriteNanos = replica.getContext().clock().getNanoTime();
+  }
+
+  /** Returns the position of the last {@link #recordUnchangedWrite}. */
+  public Version getUnchangedWritePosition() {
+    return unchangedWritePosition;
+  }
+
+  /** Returns the time of the last {@link #recordUnchangedWrite}. */
+  public long getUnchangedWriteNanos() {
+    return unchangedWriteNanos;
   }
 
   public ReplicaView getReplica() {

@@ -7,6 +7,7 @@ import io.headwater.keyspace.WorkMeter;
 import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.leader.PartitionLeader;
 import io.headwater.record.Key;
+import io.headwater.record.Version;
 import io.headwater.runtime.Clock;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.KeyReads;
@@ -274,8 +275,13 @@ public final class WritePipeline {
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), byteCount)) {
+        Version startPosition = leader.getPendingState().getState().position();
         keyspace.writeChanges(observer, operation.isAtomic());
-        operation.setPosition(leader.getPendingState().getState().position());
+        Version position = leader.getPendingState().getState().position();
+        if (position.equals(startPosition)) {
+          leader.recordUnchangedWrite();
+        }
+        operation.setPosition(position);
         accepted.add(waitingOperations.remove());
         acceptedCount++;
       } else {
@@ -285,7 +291,6 @@ public final class WritePipeline {
       }
       largeOperations.releaseResult(operation);
       if (failure == null) {
-        expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         reclaimer.addCreatedPages(keyspace.getCreatedPageCount());
       }
       if (operation.containsScript()

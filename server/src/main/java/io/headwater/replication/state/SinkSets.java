@@ -19,10 +19,13 @@ public final class SinkSets {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the voters that have confirmed every change through {@code position}. */
+  /**
+   * Returns the voters that have confirmed every change through {@code position}. One with
+   * quarantined keys may refuse to show a change.
+   */
   public static Set<String> listCompleteSinks(ReplicationState state, Version position) {
     return state.source.sinks.entrySet().stream()
-        .filter(sink -> !sink.getValue().learner)
+        .filter(sink -> !sink.getValue().learner && sink.getValue().quarantinedKeyCount == 0)
         .filter(sink -> !position.isAfter(sink.getValue().completePosition))
         .map(Map.Entry::getKey)
         .collect(Collectors.toUnmodifiableSet());
