@@ -83,6 +83,18 @@ class RollingUpgradeTest {
     assertVersionOfAllNodes(OLD_VERSION);
   }
 
+  @Test
+  void restoredSourceTakesTheVersionOfItsSinks() {
+    var sites = new TakeoverScript("");
+    sites.writeKeys("a", "key=1");
+    var backup = sites.createBackup("a");
+
+    var _ = sites.restoreSource("a", backup);
+    sites.runForSeconds(5);
+
+    assertThat(sites.deployment.getStatus("a-1").clusterVersion()).isEqualTo(OLD_VERSION);
+  }
+
   private static boolean hasRefusedLink(SiteStatus status) {
     return String.valueOf(status.sinks().getLast().progress().cause())
         .contains("incompatible releases");

@@ -9,6 +9,7 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.SiteMessageType;
 import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
+import io.headwater.record.Epochs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -160,7 +161,11 @@ public final class SiteGossip {
       result = rules.abandonUnwrittenDeployment(result, message.report(), partitions);
       result = mergeAddresses(rules.mergeReport(result, message.report()), message.sender());
       int clusterVersion = message.report().clusterVersion();
-      if (message.report().site().equals(result.sourceSite())
+      // A site that was created by mistake must not end the way back for this deployment.
+      boolean sameDeployment =
+          result.epochs().rootEpoch() != Epochs.NONE
+              && result.epochs().rootEpoch() == message.report().epochs().rootEpoch();
+      if ((sameDeployment || message.report().site().equals(result.sourceSite()))
           && clusterVersion <= context.control().network().getClusterVersions().highest()) {
         result = result.raiseClusterVersion(clusterVersion);
       }
