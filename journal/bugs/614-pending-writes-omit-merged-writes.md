@@ -14,4 +14,5 @@
 - **Fix.** Each log entry of a source carries the number of writes that were merged so far. The leader samples it by position, and stores the value at each sink's confirmed position. A missing sample makes the result too high.
 - **Test.** `PendingWriteCountTest`, which counted 2 of 230 before the fix.
 - **Cost.** Up to 5 bytes per log entry, once a partition has merged a write. The new fields need `cluster_version` 2, so an upgraded site counts as before until `upgrade finalize`.
-- **Remains.** A promoted site does not know how many writes its predecessor merged, so a sink's backlog from before the promotion counts in changes.
+- **After a switchover.** An independent model that tested this fix saw the count of a cut-off sink fall from 2,000 to 8. The former source now passes its count on with each sink's progress (`newSourceInheritsTheCountOfASinkThatIsCutOff`, seen failing).
+- **Remains.** After a failover without the former source, nobody knows how many writes it merged, so a sink's backlog from before the promotion counts in changes.

@@ -31,7 +31,7 @@ final class PendingWriteCounter {
   void recordSample(PartitionState applied) {
     if (record.getConfirmedSequence() < lastConfirmedSequence) {
       // The sink has lost data, and the samples of those positions are gone.
-      record.confirmedMergedWriteCount = 0;
+      record.confirmedMergedWriteCount = Math.min(0, record.confirmedMergedWriteCount);
     }
     lastConfirmedSequence = record.getConfirmedSequence();
     long lastCount =
@@ -53,8 +53,6 @@ final class PendingWriteCounter {
   long countWrites(PartitionState applied) {
     recordSample(applied);
     long changeCount = applied.position().sequence() - record.getConfirmedSequence();
-    return changeCount <= 0
-        ? 0
-        : changeCount + Math.max(0, applied.mergedWriteCount() - record.confirmedMergedWriteCount);
+    return Math.max(0, changeCount) + record.countMergedWrites(applied);
   }
 }

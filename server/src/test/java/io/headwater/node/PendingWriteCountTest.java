@@ -47,6 +47,19 @@ class PendingWriteCountTest {
     assertThat(getPendingWrites()).isEqualTo(7);
   }
 
+  @Test
+  void newSourceInheritsTheCountOfASinkThatIsCutOff() {
+    var three = new TakeoverScript("");
+    three.cutSites("c");
+    three.runTransaction("a", Collections.nCopies(200, "RPUSH list x").toArray(String[]::new));
+    three.runForSeconds(2);
+
+    three.deployment.awaitResult(three.deployment.getOperations("b-1").promoteSite(false, 0));
+    three.runForSeconds(5);
+
+    assertThat(three.deployment.getStatus("b-1").sinks().getLast().pendingWrites()).isEqualTo(200);
+  }
+
   private void pushElements(int count) {
     sites.runTransaction("a", Collections.nCopies(count, "RPUSH list x").toArray(String[]::new));
   }

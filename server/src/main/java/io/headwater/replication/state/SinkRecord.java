@@ -2,6 +2,7 @@ package io.headwater.replication.state;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
+import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class SinkRecord {
    */
   public long inheritedSequence;
 
-  /** At most the {@code PartitionState.mergedWriteCount} at {@link #getConfirmedSequence}. */
+  /** At most the {@code PartitionState.mergedWriteCount} at {@link #getConfirmedSequence}. It is negative while the sink lacks merged writes of an earlier source. */
   public long confirmedMergedWriteCount;
 
   /** Whether the sink serves no reads and has no vote, as of its last acknowledgement. */
@@ -95,7 +96,7 @@ public final class SinkRecord {
     record.inheritedSequence = reader.readVarint();
     int flags = reader.readByte();
     record.learner = (flags & LEARNER_FLAG) != 0;
-    record.confirmedMergedWriteCount = (flags & MERGED_WRITES_FLAG) != 0 ? reader.readVarint() : 0;
+    record.confirmedMergedWriteCount = (flags & MERGED_WRITES_FLAG) != 0 ? reader.readSignedVarint() : 0;
     return record;
   }
 
@@ -117,13 +118,20 @@ public final class SinkRecord {
             (learner ? LEARNER_FLAG : 0)
                 | (confirmedMergedWriteCount != 0 ? MERGED_WRITES_FLAG : 0));
     if (confirmedMergedWriteCount != 0) {
-      writer.writeVarint(confirmedMergedWriteCount);
+      writer.writeSignedVarint(confirmedMergedWriteCount);
     }
   }
 
   /** Returns the sequence number above which the sink may lack changes. */
   public long getConfirmedSequence() {
     return Math.max(inheritedSequence, completePosition.sequence());
+  }
+
+  /** Returns the unconfirmed writes in {@code partition} that have no sequence number of their own. */
+  public long countMergedWrites(PartitionState partition) {
+    return partition.position().sequence() <= getConfirmedSequence()
+        ? 0
+        : Math.max(0, partition.mergedWriteCount() - confirmedMergedWriteCount);
   }
 
   /** Ends the runs of earlier leaders, which cannot have sent anything after {@code position}. */

@@ -243,7 +243,7 @@ public final class EpochTransitions {
                             time.epoch(),
                             sink.getValue().completeThroughMillis,
                             time.backwardStepMillis(),
-                            time.clockId())))
+                            time.clockId()), sink.getValue().countMergedWrites(partition)))
             .toList();
     if (state.source.isBehindSink()) {
       state.learner = true;

@@ -36,6 +36,13 @@ final class InheritedProgress {
     if (progress != null) {
       record.inheritedSequence = progress.sequence();
       record.completeThroughMillis = convertTime(progress.completeThrough());
+      record.confirmedMergedWriteCount =
+          -answers.values().stream()
+              .flatMap(source -> source.formerSinks().stream())
+              .filter(former -> former.site().equals(site))
+              .mapToLong(SinkProgress::mergedWriteCount)
+              .max()
+              .orElse(0);
     }
     return record;
   }
