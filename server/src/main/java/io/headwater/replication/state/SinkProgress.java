@@ -24,7 +24,8 @@ public record SinkProgress(
       mergedWriteCount = reader.readVarint();
       site = reader.readString();
     }
-    return new SinkProgress(site, reader.readVarint(), SourceTime.readFrom(reader), mergedWriteCount);
+    return new SinkProgress(
+        site, reader.readVarint(), SourceTime.readFrom(reader), mergedWriteCount);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -35,7 +35,10 @@ public final class SinkRecord {
    */
   public long inheritedSequence;
 
-  /** At most the {@code PartitionState.mergedWriteCount} at {@link #getConfirmedSequence}. It is negative while the sink lacks merged writes of an earlier source. */
+  /**
+   * At most the {@code PartitionState.mergedWriteCount} at {@link #getConfirmedSequence}. It is
+   * negative while the sink lacks merged writes of an earlier source.
+   */
   public long confirmedMergedWriteCount;
 
   /** Whether the sink serves no reads and has no vote, as of its last acknowledgement. */
@@ -96,7 +99,8 @@ public final class SinkRecord {
     record.inheritedSequence = reader.readVarint();
     int flags = reader.readByte();
     record.learner = (flags & LEARNER_FLAG) != 0;
-    record.confirmedMergedWriteCount = (flags & MERGED_WRITES_FLAG) != 0 ? reader.readSignedVarint() : 0;
+    record.confirmedMergedWriteCount =
+        (flags & MERGED_WRITES_FLAG) != 0 ? reader.readSignedVarint() : 0;
     return record;
   }
 
@@ -127,7 +131,9 @@ public final class SinkRecord {
     return Math.max(inheritedSequence, completePosition.sequence());
   }
 
-  /** Returns the unconfirmed writes in {@code partition} that have no sequence number of their own. */
+  /**
+   * Returns the unconfirmed writes in {@code partition} that have no sequence number of their own.
+   */
   public long countMergedWrites(PartitionState partition) {
     return partition.position().sequence() <= getConfirmedSequence()
         ? 0

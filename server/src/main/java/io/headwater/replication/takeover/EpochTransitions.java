@@ -243,7 +243,8 @@ public final class EpochTransitions {
                             time.epoch(),
                             sink.getValue().completeThroughMillis,
                             time.backwardStepMillis(),
-                            time.clockId()), sink.getValue().countMergedWrites(partition)))
+                            time.clockId()),
+                        sink.getValue().countMergedWrites(partition)))
             .toList();
     if (state.source.isBehindSink()) {
       state.learner = true;

@@ -312,18 +312,20 @@ class Format2MigrationTest {
     assertThat(host.earlierReleasesExcluded).isTrue();
   }
 
-  @Test
-  void needsFreeSpaceForTheGrowthOfAllPartitions() throws Exception {
+  /** A record without a run of equal bytes does not compress by itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 0})
+  void needsFreeSpaceForTheGrowthOfAllPartitions(int runBytes) throws Exception {
     var random = new SplittableRandom(1);
     byte[] template = new byte[1000];
-    Arrays.fill(template, 0, 300, (byte) 1);
-    for (int offset = 300; offset < template.length; offset++) {
+    Arrays.fill(template, 0, runBytes, (byte) 1);
+    for (int offset = runBytes; offset < template.length; offset++) {
       template[offset] = (byte) random.nextInt();
     }
     for (int groupId = 0; groupId < 8; groupId++) {
       try (var writer = new LegacyStoreWriter(directory.resolve(groupId + "/1"), 2, groupId)) {
         for (int index = 0; index < 1500; index++) {
-          template[random.nextInt(300, template.length)]++;
+          template[random.nextInt(runBytes, template.length)]++;
           byte[] record = Records.createRecord(0, Records.NO_EXPIRY, template, 0, template.length);
           Key key = createKey(index);
           writer.putKey(key, KeyState.createState(key, new Version(1, index + 1), record), null);
