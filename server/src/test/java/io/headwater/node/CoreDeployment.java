@@ -228,6 +228,11 @@ final class CoreDeployment {
   /** Runs `node add` or `node replace` at {@code entryNode}, without starting the node. */
   void addNode(String entryNode, String name, String replacedName) {
     String text = configs.formatConfig(getSite(name), name) + configs.formatMember(name);
+    addNode(entryNode, name, replacedName, text);
+  }
+
+  /** {@code text} is the new node's configuration file, without its identifier. */
+  void addNode(String entryNode, String name, String replacedName, String text) {
     var node = NodeConfig.parse(text, Path.of("/simulated/node.toml")).getLocalNode();
     int nodeId =
         awaitResult(getOperations(entryNode).getMembership().addNode(node, replacedName)).id();

@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,13 +9,18 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node {@code a-N} is in the zone {@code z(N mod 3)}. */
 class ZoneTest {
   private static final Pattern MEMBER_NAME = Pattern.compile("\nname = \"a-(\\d+)\"");
+  private static final List<String> KEYS =
+      IntStream.range(0, 30).mapToObj(index -> "key:" + index).toList();
 
   private CoreDeployment deployment;
 
@@ -79,6 +85,37 @@ class ZoneTest {
   }
 
   @Test
+  void partitionSurvivesTheLossOfAZoneDuringAMoveWithinIt() {
+    crashZoneDuringMove();
+
+    deployment.awaitResult(
+        deployment.getOperations("a-2").getMembership().evacuateNodes(List.of(), "z1", false));
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+
+    List<Integer> partitions = deployment.getStatus("a-2").unavailablePartitions();
+    assertStillFails(
+        694,
+        "unavailable partitions",
+        () -> assertThat(partitions).as("unavailable partitions").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyNodesRepairAZoneThatWasLostDuringAMove(boolean evacuated) {
+    crashZoneDuringMove();
+    if (evacuated) {
+      deployment.awaitResult(
+          deployment.getOperations("a-2").getMembership().evacuateNodes(List.of(), "z1", false));
+      deployment.simulator.runFor(Duration.ofSeconds(30));
+    }
+
+    List.of("a-1", "a-7").forEach(deployment::wipeNode);
+
+    deployment.waitForStatus("a-2", status -> status.unavailablePartitions().isEmpty());
+    assertThat(KEYS).allMatch(key -> deployment.hasKey("a-2", key));
+  }
+
+  @Test
   void stoppedPartitionHasNegativeTolerance() {
     startSite(3, 3);
 
@@ -101,6 +138,32 @@ class ZoneTest {
     assertRefused(List.of(), "z2", "evacuating a-2 would leave 2 active nodes");
   }
 
+  /** Replaces a-1 by a-7, and crashes their zone while a partition has both as voters. */
+  private void crashZoneDuringMove() {
+    startSite(6, 6, "replication_factor = 3");
+    KEYS.forEach(key -> deployment.writeKey("a-2", key));
+    String configText =
+        deployment.getConfigText("a-7") + addZones(deployment.configs.formatMember("a-7"));
+    deployment.addNode("a-2", "a-7", "a-1", configText);
+    deployment.startNode("a-7");
+    deployment.simulator.runUntil(this::leadsFourVoters, CoreDeployment.TIMEOUT);
+    List.of("a-1", "a-4", "a-7").forEach(deployment::crashNode);
+    deployment.simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Returns whether a-1 leads a partition with a committed membership of four voters. */
+  private boolean leadsFourVoters() {
+    return IntStream.range(0, deployment.configs.partitionCount())
+        .mapToObj(deployment.getCore("a-1")::findPartition)
+        .filter(Objects::nonNull)
+        .map(partition -> partition.getReplica().getRaftGroup().getStatus())
+        .anyMatch(
+            status ->
+                status.leaderNodeId() == deployment.getCore("a-1").getPeerNetwork().getLocalNodeId()
+                    && status.membershipCommitted()
+                    && status.membership().voters().size() == 4);
+  }
+
   private void assertRefused(List<String> names, String zone, String cause) {
     assertThatThrownBy(
             () -> deployment.awaitResult(getMembership().evacuateNodes(names, zone, false)))
@@ -108,20 +171,27 @@ class ZoneTest {
   }
 
   private void startSite(int nodeCount, int partitionCount) {
+    startSite(nodeCount, partitionCount, "");
+  }
+
+  /** {@code clusterSettings} are further lines of the {@code [cluster]} table. */
+  private void startSite(int nodeCount, int partitionCount, String clusterSettings) {
     deployment =
         new CoreDeployment(
             1,
             List.of("a"),
             nodeCount,
             partitionCount,
-            text ->
-                MEMBER_NAME
-                    .matcher(text)
-                    .replaceAll(
-                        name -> "$0\nzone = \"z" + Integer.parseInt(name.group(1)) % 3 + '"'),
+            text -> addZones(text).replace("[cluster]", "[cluster]\n" + clusterSettings),
             _ -> {});
     deployment.waitUntilReady();
     deployment.simulator.runFor(Duration.ofSeconds(2));
+  }
+
+  private static String addZones(String configText) {
+    return MEMBER_NAME
+        .matcher(configText)
+        .replaceAll(name -> "$0\nzone = \"z" + Integer.parseInt(name.group(1)) % 3 + '"');
   }
 
   private MembershipOperations getMembership() {
