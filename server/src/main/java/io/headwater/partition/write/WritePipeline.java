@@ -291,6 +291,7 @@ public final class WritePipeline {
       }
       largeOperations.releaseResult(operation);
       if (failure == null) {
+        expirer.addExpiringRecords(keyspace.getExpiringRecordCount());
         reclaimer.addCreatedPages(keyspace.getCreatedPageCount());
       }
       if (operation.containsScript()
