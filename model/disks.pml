@@ -6,12 +6,7 @@ inline wipe_site() {
   wipe_count++;
   expected_writers = expected_writers & ~BIT(site);
   sites[site].knows_forced_command = false;
-  if
-  :: HAS_BIT(moved_sites, site) -> /* No member of its first deployment knows what it has shown. */
-     forget_reads(site, 0);
-     forget_reads(site, 1)
-  :: else
-  fi;
+  sites[site].lost_epoch = (sites[site].is_voter -> EPOCH_OF(sites[site].position[0]) : sites[site].lost_epoch);
   enter_epoch(site, 0, SINK);
   for (key : 0 .. KEY_COUNT - 1) {
     sites[site].writes[key] = 0;
@@ -59,7 +54,12 @@ inline wipe_site() {
 #define HAS_OTHER_LEARNER(s, source) (COLLECT_SITES(IS_LEARNER, source) != BIT(s))
 #endif
 #define NEEDS_FORCE(s, source) (IS_CHANGE_PENDING(source) || HAS_OTHER_LEARNER(s, source))
-#define NEEDS_RESET(s, source) (!IS_RECONCILED(s, source) || NEEDS_FORCE(s, source))
+#ifdef WITHOUT_SERVED_EPOCH
+#define KNOWS_LOST_EPOCH(s, source) true
+#else
+#define KNOWS_LOST_EPOCH(s, source) HAS_BIT(sites[source].known_epochs, sites[s].lost_epoch)
+#endif
+#define NEEDS_RESET(s, source) (!IS_RECONCILED(s, source) || !KNOWS_LOST_EPOCH(s, source) || NEEDS_FORCE(s, source))
 #define ADMIT_OPTION(s, source, unused) :: CAN_ADMIT(s, source) && !NEEDS_RESET(s, source) -> site = s; peer = source
 #define RESET_OPTION(s, source, unused) \
   :: CAN_ADMIT(s, source) && NEEDS_RESET(s, source) -> site = s; peer = source; kind = 1
@@ -67,16 +67,17 @@ inline admit_site() {
   printf("admit site=%d source=%d sink_reset=%d\n", site, peer, kind);
   if
   :: kind ->
+     accept_drill_data(peer);
      forget_reads(site, 0);
      forget_reads(site, 1);
      forced_count = forced_count + NEEDS_FORCE(site, peer); /* sink reset --force */
      record_forced_command(peer, NEEDS_FORCE(site, peer));
-     moved_sites = moved_sites | (forced_count > 0 && membership_change_count > 0) << site;
      sites[peer].reconciled_sites = sites[peer].reconciled_sites & ~COLLECT_SITES(IS_LEARNER, peer)
   :: else
   fi;
   share_forced_commands(site, peer);
   sites[site].is_voter = true;
+  sites[site].lost_epoch = 0;
   sites[site].readable_groups = ALL_GROUPS;
 #ifndef WITHOUT_SHOWN_POSITION_AT_ADMISSION
   sites[site].shown_position[0] = sites[site].position[0];

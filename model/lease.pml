@@ -15,6 +15,9 @@
 #ifndef MAX_WIPES
 #define MAX_WIPES 0
 #endif
+#ifndef MAX_REPLACEMENTS /* 0 or 1 */
+#define MAX_REPLACEMENTS 0
+#endif
 
 /* In ticks of a voter's clock: a lease on the slowest permitted clock, and the wait for its end. */
 #define LEASE_TICKS 2
@@ -41,6 +44,7 @@ typedef Site {
   byte round_votes;
   byte lease_epoch;
   byte lease_ticks;
+  bool is_learner;
 }
 
 Site sites[SITE_COUNT];
@@ -48,9 +52,12 @@ byte source_of[MAX_PROMOTIONS + 2];
 byte last_epoch = 1;
 byte round_count;
 byte wipe_count;
+byte removed_site = NO_SITE; /* Its replacement has waited for a lease, and grants to the last source. */
+byte last_writer_epoch = 1;
 bool lease_excludes_two_writers = true;
 hidden byte site_index;
 hidden byte writer_count;
+hidden byte backup_time_is_true;
 
 #ifdef WITHOUT_LEASE
 #define HAS_LEASE(site) true
@@ -72,13 +79,44 @@ hidden byte writer_count;
 #define MAY_TAKE_VOTE(voter, site) \
   (sites[voter].holder == site || (sites[voter].suspended && sites[voter].suspension_ticks == 0) || IS_RELEASED(voter))
 
+#ifdef WITHOUT_VOTER_GRANT
+#define HAS_VOTE(voter) true
+#else
+#define HAS_VOTE(voter) (!sites[voter].is_learner)
+#endif
+
+/* Whether a backup of a source states the current time as its complete_through. */
+#ifdef WITHOUT_BACKUP_LEASE
+#define IS_BACKUP_CURRENT(site) true
+#else
+#define IS_BACKUP_CURRENT(site) HAS_LEASE(site)
+#endif
+
+#define HAS_NEW_VOTE(site) (removed_site != NO_SITE && site == source_of[last_epoch])
+#define VOTES_OF(site) (sites[site].round_votes | (HAS_NEW_VOTE(site) -> MASK(removed_site) : 0))
+#define HAS_CONFIRMED(site, epoch) (site == removed_site || sites[site].promise == (epoch))
+#define MAY_PROMOTE(site, other_site) \
+  (last_epoch <= MAX_PROMOTIONS && removed_site == NO_SITE && !sites[site].is_learner && !sites[other_site].is_learner)
+
 inline check_writers() {
   writer_count = 0;
   for (site_index : 0 .. SITE_COUNT - 1) {
     writer_count = writer_count + (sites[site_index].forked_epoch != 0 && HAS_LEASE(site_index) -> 1 : 0)
   }
   lease_excludes_two_writers = writer_count <= 1;
-  assert(lease_excludes_two_writers)
+  assert(lease_excludes_two_writers);
+  for (site_index : 0 .. SITE_COUNT - 1) {
+    last_writer_epoch =
+      (HAS_LEASE(site_index) && sites[site_index].forked_epoch > last_writer_epoch
+       -> sites[site_index].forked_epoch : last_writer_epoch)
+  }
+  for (site_index : 0 .. SITE_COUNT - 1) {
+    backup_time_is_true =
+      sites[site_index].forked_epoch == 0 || !IS_BACKUP_CURRENT(site_index) ||
+      sites[site_index].forked_epoch >= last_writer_epoch;
+    assert(backup_time_is_true)
+  }
+  skip
 }
 
 inline advance_time() {
@@ -135,6 +173,10 @@ inline promote_site(site, other_site, third_answers) {
 inline wipe_site(site) {
   printf("wipe site=%d\n", site);
   wipe_count++;
+  sites[site].is_learner = true;
+  sites[site].promise = 1; /* It follows any source. */
+  sites[site].round_epoch = 0;
+  sites[site].round_votes = 0;
   sites[site].forked_epoch = 0;
   sites[site].holder = NO_SITE;
   sites[site].vote_epoch = 0;
@@ -149,25 +191,31 @@ inline wipe_site(site) {
 /* The steps of site, and those that it takes together with other_site. */
 #define PAIR_STEPS(site, other_site) \
   :: d_step { sites[site].round_epoch != 0 && source_of[sites[other_site].promise] == site \
-              && MAY_TAKE_VOTE(other_site, site) -> cast_vote(other_site, site) } \
+              && HAS_VOTE(other_site) && MAY_TAKE_VOTE(other_site, site) -> cast_vote(other_site, site) } \
   :: d_step { sites[site].round_epoch != 0 && sites[other_site].stale_holder == site -> \
               printf("grant stale vote voter=%d\n", other_site); \
               sites[site].round_votes = sites[site].round_votes | MASK(other_site) } \
-  :: d_step { site != other_site && last_epoch <= MAX_PROMOTIONS -> promote_site(site, other_site, false) }
+  :: d_step { site != other_site && MAY_PROMOTE(site, other_site) -> promote_site(site, other_site, false) }
 
 #define SITE_STEPS(site) \
   PAIR_STEPS(site, 0) PAIR_STEPS(site, 1) PAIR_STEPS(site, 2) \
-  :: d_step { last_epoch <= MAX_PROMOTIONS -> promote_site(site, site, true) } \
-  :: d_step { sites[site].promise < last_epoch -> \
+  :: d_step { MAY_PROMOTE(site, site) -> promote_site(site, site, true) } \
+  :: d_step { sites[site].promise < last_epoch && site != removed_site -> \
               printf("hear of epoch site=%d\n", site); sites[site].promise++ } \
   :: d_step { source_of[sites[site].promise] == site && round_count < MAX_ROUNDS -> \
               printf("request votes site=%d\n", site); round_count++; \
               sites[site].round_epoch = sites[site].promise; \
               sites[site].round_ticks = LEASE_TICKS; sites[site].round_votes = 0 } \
-  :: d_step { IS_MAJORITY(sites[site].round_votes) -> finish_round(site) } \
+  :: d_step { sites[site].round_epoch != 0 && IS_MAJORITY(VOTES_OF(site)) -> finish_round(site) } \
   :: d_step { !sites[site].suspended -> \
               printf("suspend vote voter=%d\n", site); \
               sites[site].suspended = true; sites[site].suspension_ticks = SUSPENSION_TICKS } \
+  :: d_step { sites[site].is_learner && site != removed_site && \
+              HAS_CONFIRMED(0, last_epoch) && HAS_CONFIRMED(1, last_epoch) && HAS_CONFIRMED(2, last_epoch) -> \
+              printf("admit site=%d\n", site); sites[site].is_learner = false } \
+  :: d_step { MAX_REPLACEMENTS > 0 && removed_site == NO_SITE && wipe_count == 0 && sites[site].promise < last_epoch && \
+              sites[site].lease_ticks == 0 && sites[site].round_ticks == 0 -> \
+              printf("replace site=%d\n", site); removed_site = site } \
   :: d_step { wipe_count < MAX_WIPES -> wipe_site(site) }
 
 active proctype deployment() {

@@ -26,6 +26,16 @@ inline learn_members() {
   record_reconciliation(site)
 }
 
+/* By a sink add or a sink reset at the source of a drill, the operator chooses that site's data. */
+inline accept_drill_data(source) {
+  if
+  :: HAS_BIT(drill_epochs, sites[source].promise) ->
+     drill_epochs = 0;
+     drill_writes = 0
+  :: else
+  fi
+}
+
 /* sink add: the site follows as a learner. A site with a higher promise refuses. */
 #define INVITE_OPTION(s, source, unused) \
   :: sites[source].role == SOURCE && !sites[source].raised_epoch && !IS_MEMBER(source, s) && \
@@ -33,15 +43,7 @@ inline learn_members() {
 
 inline invite_site() {
   printf("sink add source=%d site=%d\n", peer, site);
-  if
-  :: HAS_BIT(drill_epochs, sites[peer].promise) -> /* The operator has chosen that site's data. */
-     drill_epochs = 0;
-     drill_writes = 0
-  :: else
-  fi;
-#if MAX_WIPES > 0
-  moved_sites = moved_sites | !IS_MEMBER(site, peer) << site;
-#endif
+  accept_drill_data(peer);
   promise_epoch(site, peer)
 }
 

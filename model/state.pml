@@ -115,6 +115,7 @@ typedef Site {
   byte known_epochs;
   byte answers;
   byte is_voter; /* False from the loss of the disks until the admission. */
+  byte lost_epoch; /* In its marker directory: the epoch that its lost disks have served. */
   byte members;
   byte revision; /* Of members, encoded like a position. */
   byte is_revision_committed;
@@ -150,7 +151,6 @@ Reader readers[SITE_COUNT];
 byte key_of_write[MAX_WRITES + 1];
 byte group_after_write[MAX_WRITES + 1]; /* The writes that the source's group reflected then. */
 byte forced_epochs, drill_epochs, drill_writes, has_restored_source;
-byte moved_sites; /* Sites that an operator may have moved between two separated deployments. */
 byte expected_writers; /* Sources that have their disks, and have not heard of a successor. */
 byte last_epoch, recovery_count, rollback_count;
 byte write_count, promotion_count, forced_count, purge_count, partial_repair_count;
