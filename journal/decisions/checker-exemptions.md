@@ -45,7 +45,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 7 | | What a site showed before it lost its disks, if it then becomes the source without having been admitted, and the run has `quorumOverridden`, or a restore beside another emptied site | *Model.* The site cannot know what it has shown, and the operator has chosen its data. With a majority of intact voters nothing is exempt. |
 | 7a | | What a site showed before it lost its disks, if the source of that write was rolled back after it, or the admitting source was rolled back | The source writes 8, and only this sink shows it. The source returns to 5, and the sink is emptied. All disks now equal those of a run without that write, in which the sink must be admitted with 5. |
 | 7b | | The writes of a removed source that a removed site has served, if it then loses its disks and its marker directories, and is admitted | *Model* ("moved between separated deployments"). The members have had no contact with either site, and no record of the site is left. With its markers, nothing is exempt ([bug 611](../bugs/611-admission-below-served-epoch.md)). |
-| 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. |
+| 8 | | What a site showed before the rollback of all its own disks | Take a run in which the site was powered off at the time of the copy, and has shown nothing since. Its disks and its messages are the same in both runs, and the other sites may be cut off. A sink must serve during a cut, so it serves the older state in both. All *other* sites are still checked. That argument needs the markers to be rolled back too. `OlderDisksTest` checks the other case ([bug 703](../bugs/703-older-disks-beside-markers.md)). |
 | 9 | | A state on another branch, if that branch has had the record or absence that the site last held, at or after the state at which the two branches separated | Not a regression: the answers are those of a history in which that record was written once and then replaced. `lost-writes apply` has this effect. An earlier absence excuses nothing: if the branches separate at v1, and the site has shown its delete, the other branch's states are v1 and its successors. `NoReplacedValueReturns` still rejects any payload that the site has seen replaced. It accepts an absence if the site has held, while it served nothing, a delete that follows its last answer. |
 | 10 | `NoSilentLoss` | The same as row 9 | *Model* ("absent before and after"). The record has not been lost. |
 | 11 | | The list of a site that has lost its disks, and what a `sink reset` replaces | *Model.* The list was on those disks, and a reset is defined to list nothing. |

@@ -148,7 +148,8 @@ so the former group continues by itself once all its disks are back. Two incarna
   all three are up or an operator overrides. So does the first start.
 - Restoring a virtual machine's memory together with its disk restores the mark, and is not detected.
 - A run under another `/dev/shm`, as on another host, leaves the first mark valid, so the group records each recovery ([bug 6](../bugs/006-former-path.md)).
-- If a majority is emptied or rolled back, and enough of it reboots with older copies before a peer notices, the best remaining log wins without an override.
+- If a majority is emptied or rolled back, and enough of it reboots with older copies before a peer notices, the best remaining log wins without an override,
+  unless their marker directories have survived ([bug 703](../bugs/703-older-disks-beside-markers.md)).
   [site-creation.md](site-creation.md) covers that case and emptied majorities.
 - A replica that joins an existing group must start with an empty initial membership. Otherwise empty
   replicas on all the initial voters could elect a second, empty group.

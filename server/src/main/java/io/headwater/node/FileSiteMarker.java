@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import io.headwater.wal.HighWaterMark;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.cluster.model.SiteMarker;
@@ -22,7 +23,8 @@ final class FileSiteMarker implements SiteMarker {
   private static final int SITES_FORMAT_VERSION = 1;
 
   private final Path directory;
-  private final Path file;
+  private final String prefix;
+private final Path file;
   private final AtomicBoolean present;
   private final ServedIncarnations served = new ServedIncarnations(this::storeServedIncarnations);
   private final MarkerFile servedFile;
@@ -31,7 +33,7 @@ final class FileSiteMarker implements SiteMarker {
 
   FileSiteMarker(Path directory, NodeConfig config) {
     this.directory = directory;
-    String prefix = config.cluster().site() + "." + config.node().name();
+    prefix = config.cluster().site() + "." + config.node().name();
     file = directory.resolve(prefix + ".joined");
     servedFile =
         new MarkerFile(
@@ -93,7 +95,13 @@ final class FileSiteMarker implements SiteMarker {
     }
   }
 
-  private void storeServedIncarnations() {
+  /** Stores the last served positions, and ends the writes to the directory. */
+void closeFiles() { servedFile.scheduleWrite(); servedFile.closeFile(); sitesFile.closeFile(); }
+
+/** Returns {@code mark} with a lower bound in the file {@code SITE.NODE.synced}. */
+DurableHighWaterMark openLowerBound(HighWaterMark mark) { return new DurableHighWaterMark(mark, directory, prefix + ".synced"); }
+
+private void storeServedIncarnations() {
     servedFile.scheduleWrite();
   }
 

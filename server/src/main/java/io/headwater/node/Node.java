@@ -60,10 +60,7 @@ public final class Node implements AutoCloseable {
   final WarmUp warmUp;
 
   private Node(
-      NodeConfig config,
-      SiteMarker siteMarker,
-      UnaryOperator<Network> decorator,
-      Deque<Runnable> stopSteps) {
+      NodeConfig config, FileSiteMarker siteMarker, UnaryOperator<Network> decorator, Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
     int descriptorLimit = DescriptorBudget.readProcessLimit().limit();
     if (descriptorLimit < DescriptorBudget.MIN_LIMIT) {
@@ -73,6 +70,9 @@ public final class Node implements AutoCloseable {
     }
     DataDirectory directory = DataDirectory.openDirectory(config);
     stopSteps.push(directory::close);
+DurableHighWaterMark highWaterMark = siteMarker.openLowerBound(MappedHighWaterMark.openForDirectory(directory.getLogDirectory()));
+stopSteps.push(highWaterMark::closeFile);
+stopSteps.push(siteMarker::closeFiles);
     NativeLibraries.loadLibraries(directory.getPath());
     NodeSecurity security =
         config.security() == null
@@ -90,9 +90,7 @@ public final class Node implements AutoCloseable {
     NodeResources resources =
         createResources(
             config,
-            directory,
-            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()),
-            siteMarker,
+            directory, highWaterMark, siteMarker,
             store,
             threads,
             decorator);

@@ -1,5 +1,6 @@
 package io.headwater.partition;
 
+import io.headwater.record.Version;
 /** Decides whether one replica may answer clients from a state that holds the partition's data. */
 public interface ServingGuard {
   /**
@@ -7,5 +8,5 @@ public interface ServingGuard {
    *
    * @param incarnation that of the Raft group, or 0 while it is unknown
    */
-  boolean admitState(int incarnation, byte[] replicationState);
+  boolean admitState(int incarnation, byte[] replicationState, Version position);
 }

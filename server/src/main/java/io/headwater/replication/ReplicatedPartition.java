@@ -64,7 +64,7 @@ public final class ReplicatedPartition implements ReplicationControl {
                     : replicationContext.config().get().queueMaxBytes(),
             ReplicationStateReader.FORMAT,
             new IncarnationGuard(
-                partition, replicationContext.served(), replicaContext.clock().getWallTimeMillis()),
+                partition, replicationContext.served(), replicaContext.clock()),
             state ->
                 RestartBarrier.getStatus(
                     ReplicationStateReader.decodeState(state), startNanos, replicaContext.clock()),

@@ -265,7 +265,8 @@ final class SourceRole implements SiteRole {
 
     List<Consumer<Version>> receivers =
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
-    if (!receivers.isEmpty()) {
+    // Older disks lack writes that were acknowledged before now.
+if (!receivers.isEmpty() && !context.getReplica().isWithheld()) {
       context
           .getScheduler()
           .confirmLeadership(

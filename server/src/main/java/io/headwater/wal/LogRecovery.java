@@ -24,7 +24,9 @@ final class LogRecovery {
   final TreeMap<Integer, Long> segmentSizes = new TreeMap<>();
   private final Map<Integer, EntryIndex> suspendedGroups = new TreeMap<>();
   private HighWaterMark.@Nullable Mark mark;
-  private boolean markReached;
+  private final HighWaterMark.@Nullable Mark lowerBound;
+private boolean lowerBoundMissed;
+private boolean markReached;
   private boolean tailDamaged;
 
   /** In the last replayed segment, the end of the frames known to be synced, and of all frames. */
@@ -33,7 +35,9 @@ final class LogRecovery {
   private int endOffset;
 
   private LogRecovery(HighWaterMark.@Nullable Mark mark) {
-    this.mark = mark;
+    lowerBound = mark != null && mark.lowerBound() ? mark : null;
+this.mark = lowerBound == null ? mark : null;
+lowerBoundMissed = lowerBound != null;
   }
 
   /**
@@ -136,7 +140,12 @@ final class LogRecovery {
       endOffset = offset;
       LogRecords.replayRecord(body, location, groups, suspendedGroups);
     }
-    if (mark != null
+    if (lowerBound != null && segment == SegmentFormat.getSegment(lowerBound.location())) {
+lowerBoundMissed = lowerBound.runId() != header.runId() || offset < SegmentFormat.getOffset(lowerBound.location());
+} else if (lowerBound != null && segmentSizes.firstKey() > SegmentFormat.getSegment(lowerBound.location())) {
+lowerBoundMissed = false;
+}
+if (mark != null
         && mark.runId() == header.runId()
         && SegmentFormat.getSegment(mark.location()) == segment) {
       syncedOffset = SegmentFormat.getOffset(mark.location());
@@ -165,17 +174,17 @@ final class LogRecovery {
     if (markReached || segmentSizes.isEmpty()) {
       return;
     }
-    LOGGER.warn(
+    boolean unproven = mark == null && !lowerBoundMissed;
+LOGGER.warn(
         "The log {}; its replicas count toward no quorum until they have caught up",
-        mark == null
-            ? "has no high-water mark, as after a reboot"
+        unproven ? "has no high-water mark, as after a reboot"
             : "ends before its high-water mark");
     for (EntryIndex group : groups.values()) {
       GroupMetadata metadata = group.getMetadata();
       if (tailDamaged) {
         metadata.integrity = Integrity.DAMAGED;
       } else if (!metadata.integrity.hasLostRecords()) {
-        metadata.integrity = mark == null ? Integrity.UNPROVEN : Integrity.REPLACED;
+        metadata.integrity = unproven ? Integrity.UNPROVEN : Integrity.REPLACED;
       }
     }
   }

@@ -105,7 +105,7 @@ public final class PartitionHarness {
               context,
               () -> 0,
               _ -> true,
-              (_, _) -> true,
+              (_, _, _) -> true,
               _ -> RestartReadGate.BarrierStatus.RELEASED,
               SourceListener::new);
       replica.startGroup(new Membership(nodeIds, List.of()));

@@ -6,7 +6,13 @@ import io.headwater.wal.HighWaterMark;
 public final class SimulatedHighWaterMark implements HighWaterMark {
   private Mark mark;
 
-  @Override
+  /** Returns the mark after a reboot that keeps the marker directory. */
+public SimulatedHighWaterMark keepLowerBound() {
+var rebooted = new SimulatedHighWaterMark();
+rebooted.mark = mark == null ? null : new Mark(mark.runId(), mark.location(), /* lowerBound= */ true);
+return rebooted; }
+
+@Override
   public Mark loadMark() {
     return mark;
   }

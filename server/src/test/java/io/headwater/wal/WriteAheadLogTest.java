@@ -141,7 +141,23 @@ class WriteAheadLogTest {
     assertEquals(Integrity.REPLACED, group.getIntegrity());
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void lowerBoundRevealsAnOlderCopyAndProvesNoLogCurrent(boolean rolledBack) {
+appendEntries(group, 3);
+SimulatedDisk olderCopy = disk.copy();
+appendEntries(group, 1);
+HighWaterMark lowerBound = ((SimulatedHighWaterMark) mark).keepLowerBound();
+appendEntries(group, 1);
+disk = rolledBack ? olderCopy : disk;
+mark = lowerBound;
+
+restartProcess();
+
+assertEquals(rolledBack ? Integrity.REPLACED : Integrity.UNPROVEN, group.getIntegrity());
+}
+
+@Test
   void detectsLongerCopyFromAbandonedRun() {
     SimulatedDisk earlyCopy = disk.copy();
     restartProcess();

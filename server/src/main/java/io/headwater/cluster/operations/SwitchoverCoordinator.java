@@ -1,5 +1,6 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.replication.state.LoadingCause;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -315,7 +316,7 @@ public final class SwitchoverCoordinator {
   }
 
   private static boolean hasLostData(List<TakeoverStatus> statuses) {
-    return statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::aheadOfSource));
+    return statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::aheadOfSource) || status.replication().loadingCause() == LoadingCause.FORMER_DISKS);
   }
 
   private static void requireStreaming(

@@ -187,14 +187,8 @@ public final class StatusAggregator {
               .formatted(document.membership().listMembers()),
           null);
     }
-    boolean behindSink =
-        samples.values().stream()
-            .anyMatch(
-                sample ->
-                    sample.fresh() && sample.status().loadingCause() == LoadingCause.BEHIND_SINK);
-    if (behindSink && document.epochs().isSource()) {
-      return new WaitCause(LoadingCause.BEHIND_SINK.getDescription(), WaitCause.Command.PROMOTE);
-    }
+    for (LoadingCause lostWrites : List.of(LoadingCause.BEHIND_SINK, LoadingCause.FORMER_DISKS)) {
+if (document.epochs().isSource() && samples.values().stream().anyMatch(sample -> sample.fresh() && sample.status().loadingCause() == lostWrites)) { return new WaitCause(lostWrites.getDescription(), WaitCause.Command.PROMOTE); } }
     WaitCause cause = document.findWaitCause();
     return cause != null ? cause : findInactiveFailover();
   }

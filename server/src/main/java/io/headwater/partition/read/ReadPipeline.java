@@ -140,8 +140,8 @@ public final class ReadPipeline {
    * Runs {@code operations} once this replica has applied everything committed before this call.
    */
   public void submitOperations(List<? extends Operation> operations) {
-    if (!replica.isServing()) {
-      Operation.failOperations(operations, Failure.LOADING);
+    // A replica is also withheld while it replays its log, which the barrier waits for.
+if (!replica.isServing() && !replica.isWithheld()) { Operation.failOperations(operations, Failure.LOADING);
       return;
     }
     replica

@@ -214,8 +214,7 @@ public final class EpochTransitions {
     boolean drained =
         candidate != null
             && !candidate.learner
-            && candidate.completePosition.equals(partition.position())
-            && !state.source.isBehindSink();
+            && candidate.completePosition.equals(partition.position()) && !hasLostWrites(context);
     SourceTime time = context.readSourceTime();
     closeOwnPeriod(context);
     // A site that learns of this epoch from one partition needs a start that holds for all.
@@ -246,8 +245,7 @@ public final class EpochTransitions {
                             time.clockId()),
                         sink.getValue().countMergedWrites(partition)))
             .toList();
-    if (state.source.isBehindSink()) {
-      state.learner = true;
+    if (hasLostWrites(context)) { state.learner = true;
       state.sink.discardTimes();
     }
     state.source.clearSinks();
@@ -271,7 +269,9 @@ public final class EpochTransitions {
     return record == null || record.learner || known.forced() ? 0 : record.completeThroughMillis;
   }
 
-  private static void closeOwnPeriod(LeaderContext context) {
+  private static boolean hasLostWrites(LeaderContext context) { return context.state().source.isBehindSink() || context.getReplica().isWithheld(); }
+
+private static void closeOwnPeriod(LeaderContext context) {
     ReplicationState state = context.state();
     Version position = context.getPendingState().getState().position();
     History.Branch first = Objects.requireNonNull(state.history.findFirstBranch(position.epoch()));
@@ -283,7 +283,7 @@ public final class EpochTransitions {
                 SourcePeriod.createClosed(
                     state.sourceSite,
                     context.readSourceTime(),
-                    state.source.isBehindSink() ? SourcePeriod.UNKNOWN_SEQUENCE : lastSequence)));
+                    hasLostWrites(context) ? SourcePeriod.UNKNOWN_SEQUENCE : lastSequence)));
   }
 
   /**

@@ -50,7 +50,7 @@ final class DiskFaults {
     repairs.scheduleRepair(
         () -> {
           if (!majorityLost && site.dataLossNanos == dataLossNanos && copies.hasSameNodes()) {
-            copies.rollBack(deployment);
+            copies.rollBack(deployment, this::restoreData);
             // A node's own copy may be from the future of the restored disks.
             site.nodes.forEach(backups::remove);
             repairs.stopNodes(site.nodes, SiteNode::killProcess);
@@ -156,7 +156,7 @@ final class DiskFaults {
     site.nodes.forEach(pickStopMethod());
     List.copyOf(site.nodes).forEach(SiteNode::decommissionNode);
     // Nodes that were added have taken the partitions, and with them the current markers.
-    if (deployment.simulator.getSeed() % 3 == 0 || site.nextNodeId > site.initialNodeCount) {
+    if (!keepsMarkers() || site.nextNodeId > site.initialNodeCount) {
       site.discardMarkers(deployment.simulator.getNanoTime());
     }
     deployment.history.recordDataLoss(site);
@@ -165,7 +165,11 @@ final class DiskFaults {
     repairs.scheduleSiteRepair(site, () -> nodes.forEach(SiteNode::startProcess));
   }
 
-  private Consumer<SiteNode> pickStopMethod() {
+  private boolean keepsMarkers() { return deployment.simulator.getSeed() % 3 != 0; }
+
+private void restoreData(SiteNode node, SiteNode.DataDirectory data) { if (keepsMarkers()) { node.restoreDataBesideMarkers(data); } else { node.restoreData(data); } }
+
+private Consumer<SiteNode> pickStopMethod() {
     return random.nextBoolean() ? SiteNode::killProcess : SiteNode::losePower;
   }
 
@@ -259,8 +263,7 @@ final class DiskFaults {
     repairs.stopNodes(List.of(node), pickStopMethod());
     if (fault == Fault.WIPE) {
       node.wipeData();
-    } else if (fault == Fault.ROLLBACK) {
-      node.restoreData(backups.get(node));
+    } else if (fault == Fault.ROLLBACK) { restoreData(node, backups.get(node));
     } else if (!node.disk.listFiles().isEmpty()) {
       String fileName = RunParameters.pickElement(random, node.disk.listFiles());
       int size = node.disk.getFileSize(fileName);

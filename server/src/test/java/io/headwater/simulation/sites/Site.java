@@ -170,7 +170,10 @@ final class Site {
         && member.changeRevision().isAfter(removalRevision);
   }
 
-  boolean hadFaultSince(long timeNanos) {
+  /** Returns whether the markers of a running node keep its replica from serving. */
+boolean isWithheld(int partition) { return nodes.stream().filter(SiteNode::isRunning).map(node -> node.core.findPartition(partition)).anyMatch(hosted -> hosted != null && hosted.getReplica().isWithheld()); }
+
+boolean hadFaultSince(long timeNanos) {
     return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
   }
 

@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 
 /** Copies of the disks of all nodes of {@code site}, from one moment. */
@@ -19,14 +20,16 @@ record SiteDisks(
   }
 
   /** Powers the site off, and replaces its disks with the copies. */
-  void rollBack(Deployment deployment) {
+  void rollBack(Deployment deployment) { rollBack(deployment, SiteNode::restoreData); }
+
+void rollBack(Deployment deployment, BiConsumer<SiteNode, SiteNode.DataDirectory> restore) {
     deployment.log.traceEvent(() -> site + " returns to older disks");
     deployment.log.countEvent("rollbacks of a site");
     nodes.forEach(SiteNode::losePower);
     deployment.history.recordRollback(site);
     site.rollbackCopyNanos = copyNanos;
     for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).restoreData(directories.get(index));
+      restore.accept(nodes.get(index), directories.get(index));
     }
   }
 }

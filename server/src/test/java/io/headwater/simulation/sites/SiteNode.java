@@ -19,7 +19,7 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.PartitionStore;
-import io.headwater.wal.HighWaterMark;
+
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ final class SiteNode {
   private final Deployment deployment;
   private final ServedIncarnations served;
   private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
-  private HighWaterMark mark = new SimulatedHighWaterMark();
+  private SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
   private long clockOffsetMillis;
   private boolean poweredOn;
@@ -191,16 +191,24 @@ final class SiteNode {
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
     // A task that is inside a sync continues, and must not change the disk.
-    disk = disk.copy();
-    mark = new SimulatedHighWaterMark();
+    disk = disk.copy(); mark = mark.keepLowerBound();
   }
 
   DataDirectory copyData() {
     return new DataDirectory(disk.copy(), isRunning() ? engine.getDurableImage() : image);
   }
 
-  /** Replaces the data directory of this stopped node with a copy of {@code data}. */
-  void restoreData(DataDirectory data) {
+  /**
+ * Replaces the data directory of this stopped node with a copy of {@code data}. Its markers then
+ * prove no later position, as if they were part of the snapshot.
+ */
+void restoreData(DataDirectory data) {
+served.discardPositions();
+if (!poweredOn) { mark = new SimulatedHighWaterMark(); }
+restoreDataBesideMarkers(data); }
+
+/** Like {@link #restoreData}, but the marker directory stays current. */
+void restoreDataBesideMarkers(DataDirectory data) {
     deployment.log.traceEvent(() -> "replace the data of " + name);
     disk = data.disk().copy();
     image = data.image();
@@ -213,7 +221,7 @@ final class SiteNode {
   }
 
   void wipeData() {
-    restoreData(new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
+    restoreDataBesideMarkers(new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
   }
 
   void jumpClock(long offsetMillis) {
