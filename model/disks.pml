@@ -6,7 +6,9 @@ inline wipe_site() {
   wipe_count++;
   expected_writers = expected_writers & ~BIT(site);
   sites[site].knows_forced_command = false;
+#if MAX_MEMBERSHIP_CHANGES > 0
   sites[site].lost_epoch = (sites[site].is_voter -> EPOCH_OF(sites[site].position[0]) : sites[site].lost_epoch);
+#endif
   enter_epoch(site, 0, SINK);
   for (key : 0 .. KEY_COUNT - 1) {
     sites[site].writes[key] = 0;
@@ -54,7 +56,8 @@ inline wipe_site() {
 #define HAS_OTHER_LEARNER(s, source) (COLLECT_SITES(IS_LEARNER, source) != BIT(s))
 #endif
 #define NEEDS_FORCE(s, source) (IS_CHANGE_PENDING(source) || HAS_OTHER_LEARNER(s, source))
-#ifdef WITHOUT_SERVED_EPOCH
+/* Without a change of the members, the other rules must suffice even if the markers are lost too. */
+#if defined(WITHOUT_SERVED_EPOCH) || MAX_MEMBERSHIP_CHANGES == 0
 #define KNOWS_LOST_EPOCH(s, source) true
 #else
 #define KNOWS_LOST_EPOCH(s, source) HAS_BIT(sites[source].known_epochs, sites[s].lost_epoch)
