@@ -25,7 +25,9 @@ final class DurableHighWaterMark implements HighWaterMark {
 
   DurableHighWaterMark(HighWaterMark delegate, Path directory, String fileName) {
     this.delegate = delegate;
-    file = new MarkerFile(directory, fileName, "detect an older log after a reboot", this::encodeBound);
+    file =
+        new MarkerFile(
+            directory, fileName, "detect an older log after a reboot", this::encodeBound);
     file.readFile(this::loadBound);
   }
 
@@ -57,7 +59,11 @@ final class DurableHighWaterMark implements HighWaterMark {
 
   private byte[] encodeBound() {
     Mark mark = Objects.requireNonNull(lowerBound);
-    return new ByteWriter().writeByte(FORMAT_VERSION).writeLong(mark.runId()).writeLong(mark.location()).toByteArray();
+    return new ByteWriter()
+        .writeByte(FORMAT_VERSION)
+        .writeLong(mark.runId())
+        .writeLong(mark.location())
+        .toByteArray();
   }
 
   private void loadBound(byte[] bytes) {

@@ -1,12 +1,12 @@
 package io.headwater.node;
 
-import io.headwater.wal.HighWaterMark;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.cluster.model.SiteMarker;
 import io.headwater.config.NodeConfig;
 import io.headwater.replication.state.ServedIncarnations;
 import io.headwater.runtime.DurableFiles;
+import io.headwater.wal.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ final class FileSiteMarker implements SiteMarker {
 
   private final Path directory;
   private final String prefix;
-private final Path file;
+  private final Path file;
   private final AtomicBoolean present;
   private final ServedIncarnations served = new ServedIncarnations(this::storeServedIncarnations);
   private final MarkerFile servedFile;
@@ -96,12 +96,18 @@ private final Path file;
   }
 
   /** Stores the last served positions, and ends the writes to the directory. */
-void closeFiles() { servedFile.scheduleWrite(); servedFile.closeFile(); sitesFile.closeFile(); }
+  void closeFiles() {
+    servedFile.scheduleWrite();
+    servedFile.closeFile();
+    sitesFile.closeFile();
+  }
 
-/** Returns {@code mark} with a lower bound in the file {@code SITE.NODE.synced}. */
-DurableHighWaterMark openLowerBound(HighWaterMark mark) { return new DurableHighWaterMark(mark, directory, prefix + ".synced"); }
+  /** Returns {@code mark} with a lower bound in the file {@code SITE.NODE.synced}. */
+  DurableHighWaterMark openLowerBound(HighWaterMark mark) {
+    return new DurableHighWaterMark(mark, directory, prefix + ".synced");
+  }
 
-private void storeServedIncarnations() {
+  private void storeServedIncarnations() {
     servedFile.scheduleWrite();
   }
 

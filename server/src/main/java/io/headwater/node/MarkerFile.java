@@ -21,7 +21,7 @@ final class MarkerFile {
   private final Supplier<byte[]> encoder;
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private boolean failureLogged;
-private boolean closed;
+  private boolean closed;
 
   /**
    * @param purpose what the node cannot do without the file
@@ -55,9 +55,15 @@ private boolean closed;
   }
 
   /** Finishes a scheduled write. None starts afterwards. */
-synchronized void closeFile() { writeFile(); closed = true; }
+  synchronized void closeFile() {
+    writeFile();
+    closed = true;
+  }
 
-private synchronized void writeFile() { if (closed || !writeScheduled.getAndSet(false)) { return; }
+  private synchronized void writeFile() {
+    if (closed || !writeScheduled.getAndSet(false)) {
+      return;
+    }
     Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
       DurableFiles.replaceFile(file, temporaryFile, encoder.get());

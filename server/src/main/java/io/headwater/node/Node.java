@@ -60,7 +60,10 @@ public final class Node implements AutoCloseable {
   final WarmUp warmUp;
 
   private Node(
-      NodeConfig config, FileSiteMarker siteMarker, UnaryOperator<Network> decorator, Deque<Runnable> stopSteps) {
+      NodeConfig config,
+      FileSiteMarker siteMarker,
+      UnaryOperator<Network> decorator,
+      Deque<Runnable> stopSteps) {
     this.stopSteps = stopSteps;
     int descriptorLimit = DescriptorBudget.readProcessLimit().limit();
     if (descriptorLimit < DescriptorBudget.MIN_LIMIT) {
@@ -70,9 +73,11 @@ public final class Node implements AutoCloseable {
     }
     DataDirectory directory = DataDirectory.openDirectory(config);
     stopSteps.push(directory::close);
-DurableHighWaterMark highWaterMark = siteMarker.openLowerBound(MappedHighWaterMark.openForDirectory(directory.getLogDirectory()));
-stopSteps.push(highWaterMark::closeFile);
-stopSteps.push(siteMarker::closeFiles);
+    DurableHighWaterMark highWaterMark =
+        siteMarker.openLowerBound(
+            MappedHighWaterMark.openForDirectory(directory.getLogDirectory()));
+    stopSteps.push(highWaterMark::closeFile);
+    stopSteps.push(siteMarker::closeFiles);
     NativeLibraries.loadLibraries(directory.getPath());
     NodeSecurity security =
         config.security() == null
@@ -88,12 +93,7 @@ stopSteps.push(siteMarker::closeFiles);
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
     stopSteps.push(threads::close);
     NodeResources resources =
-        createResources(
-            config,
-            directory, highWaterMark, siteMarker,
-            store,
-            threads,
-            decorator);
+        createResources(config, directory, highWaterMark, siteMarker, store, threads, decorator);
     NodeCore started = startCore(config, resources);
     core = started;
     stopSteps.push(() -> awaitStep(started.stopConsensus()));

@@ -368,8 +368,10 @@ public final class Replica implements ReadPipeline.Host {
     int incarnation =
         group.isDone() ? getRaftGroup().getStatus().incarnation() : GroupLog.NO_INCARNATION;
     withheld =
-        isReadable(newHeader) && !guard.admitState(incarnation, newHeader.replicationState(), newHeader.state().position());
- header = newHeader;
+        isReadable(newHeader)
+            && !guard.admitState(
+                incarnation, newHeader.replicationState(), newHeader.state().position());
+    header = newHeader;
     reads.setState(newHeader.state());
     reads.setReadable(isServing());
     restartGate.updateState(newHeader);

@@ -1,6 +1,7 @@
 package io.headwater.partition;
 
 import io.headwater.record.Version;
+
 /** Decides whether one replica may answer clients from a state that holds the partition's data. */
 public interface ServingGuard {
   /**

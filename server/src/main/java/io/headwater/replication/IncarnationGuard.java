@@ -1,40 +1,41 @@
 package io.headwater.replication;
 
-import io.headwater.runtime.Clock;
-import java.time.Duration;
-import io.headwater.record.Version;
 import io.headwater.partition.ServingGuard;
 import io.headwater.record.Epochs;
+import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ServedIncarnations;
+import io.headwater.runtime.Clock;
 import io.headwater.wal.GroupLog;
+import java.time.Duration;
 import java.util.List;
 
 /**
- * Keeps a replica from answering with older values than this node has served. On an older copy of its disks, it answers again once it has reached the recorded position. On disks that were replaced meanwhile, it must also have caught up with a source whose epoch is not below the recorded one. A forced promotion ends both waits.
+ * Keeps a replica from answering with older values than this node has served. On an older copy of
+ * its disks, it answers again once it has reached the recorded position. On disks that were
+ * replaced meanwhile, it must also have caught up with a source whose epoch is not below the
+ * recorded one. A forced promotion ends both waits.
  */
 final class IncarnationGuard implements ServingGuard {
   /** Keeps the decoding of the state off the path of most entries. */
-private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
 
-private final int partition;
-private final Clock clock;
+  private final int partition;
+  private final Clock clock;
   private final ServedIncarnations served;
   private final long startMillis;
   private long initialEpoch = Epochs.NONE;
   private int admittedIncarnation = GroupLog.NO_INCARNATION;
   private long admittedEpoch = Epochs.NONE;
-private long nextSampleNanos;
+  private long nextSampleNanos;
 
-  
-IncarnationGuard(int partition, ServedIncarnations served, Clock clock) {
+  IncarnationGuard(int partition, ServedIncarnations served, Clock clock) {
     this.partition = partition;
     this.served = served;
     this.clock = clock;
-startMillis = clock.getWallTimeMillis();
-nextSampleNanos = clock.getNanoTime();
-
+    startMillis = clock.getWallTimeMillis();
+    nextSampleNanos = clock.getNanoTime();
   }
 
   @Override
@@ -43,28 +44,42 @@ nextSampleNanos = clock.getNanoTime();
       if (initialEpoch == Epochs.NONE) {
         initialEpoch = ReplicationStateReader.decodeState(replicationState).epoch;
       }
-      return served.getIncarnations(partition).size() < 2 && hasServedPosition(ReplicationStateReader.decodeState(replicationState), position);
+      return served.getIncarnations(partition).size() < 2
+          && hasServedPosition(ReplicationStateReader.decodeState(replicationState), position);
     }
     long epoch = ReplicationStateReader.decodeEpoch(replicationState);
     if (incarnation != admittedIncarnation || epoch != admittedEpoch) {
       List<Integer> incarnations = served.getIncarnations(partition);
       ReplicationState state = ReplicationStateReader.decodeState(replicationState);
-if (incarnation != admittedIncarnation && incarnations.contains(incarnation) && !isPromotedSinceStart(state)
- && !(hasServedPosition(state, position) && (incarnations.getLast() == incarnation || hasCaughtUp(state)))) { return false; }
-served.recordPosition(partition, state.coverage.getCompletePosition(position), clock.getNanoTime());
+      if (incarnation != admittedIncarnation
+          && incarnations.contains(incarnation)
+          && !isPromotedSinceStart(state)
+          && !(hasServedPosition(state, position)
+              && (incarnations.getLast() == incarnation || hasCaughtUp(state)))) {
+        return false;
+      }
+      served.recordPosition(
+          partition, state.coverage.getCompletePosition(position), clock.getNanoTime());
       served.recordIncarnation(partition, incarnation, epoch);
       admittedIncarnation = incarnation;
-      admittedEpoch = epoch; }
-long nowNanos = clock.getNanoTime();
-if (nowNanos - nextSampleNanos >= 0) {
-nextSampleNanos = nowNanos + SAMPLE_INTERVAL.toNanos();
-served.recordPosition(partition, ReplicationStateReader.decodeState(replicationState).coverage.getCompletePosition(position), nowNanos);
-}
-return true; }
+      admittedEpoch = epoch;
+    }
+    long nowNanos = clock.getNanoTime();
+    if (nowNanos - nextSampleNanos >= 0) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL.toNanos();
+      served.recordPosition(
+          partition,
+          ReplicationStateReader.decodeState(replicationState)
+              .coverage
+              .getCompletePosition(position),
+          nowNanos);
+    }
+    return true;
+  }
 
-private boolean hasServedPosition(ReplicationState state, Version position) {
-return !served.getPosition(partition).isAfter(state.coverage.getCompletePosition(position));
-}
+  private boolean hasServedPosition(ReplicationState state, Version position) {
+    return !served.getPosition(partition).isAfter(state.coverage.getCompletePosition(position));
+  }
 
   /**
    * The other replicas may have caught up, and been promoted, while this one was down. A promotion

@@ -63,8 +63,7 @@ public final class ReplicatedPartition implements ReplicationControl {
                     ? 0
                     : replicationContext.config().get().queueMaxBytes(),
             ReplicationStateReader.FORMAT,
-            new IncarnationGuard(
-                partition, replicationContext.served(), replicaContext.clock()),
+            new IncarnationGuard(partition, replicationContext.served(), replicaContext.clock()),
             state ->
                 RestartBarrier.getStatus(
                     ReplicationStateReader.decodeState(state), startNanos, replicaContext.clock()),

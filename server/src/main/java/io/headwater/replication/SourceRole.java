@@ -266,7 +266,7 @@ final class SourceRole implements SiteRole {
     List<Consumer<Version>> receivers =
         sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
     // Older disks lack writes that were acknowledged before now.
-if (!receivers.isEmpty() && !context.getReplica().isWithheld()) {
+    if (!receivers.isEmpty() && !context.getReplica().isWithheld()) {
       context
           .getScheduler()
           .confirmLeadership(

@@ -12,9 +12,14 @@ public interface HighWaterMark {
    * A position in the log.
    *
    * @param runId the random identifier of the process run that wrote {@code location}
- * @param lowerBound whether the log may have been synced further. Such a mark can only show that a log is an older copy.
- */ record Mark(long runId, long location, boolean lowerBound) {
-public Mark(long runId, long location) { this(runId, location, /* lowerBound= */ false); } }
+   * @param lowerBound whether the log may have been synced further. Such a mark can only show that
+   *     a log is an older copy.
+   */
+  record Mark(long runId, long location, boolean lowerBound) {
+    public Mark(long runId, long location) {
+      this(runId, location, /* lowerBound= */ false);
+    }
+  }
 
   @Nullable Mark loadMark();
 

@@ -25,8 +25,8 @@ final class LogRecovery {
   private final Map<Integer, EntryIndex> suspendedGroups = new TreeMap<>();
   private HighWaterMark.@Nullable Mark mark;
   private final HighWaterMark.@Nullable Mark lowerBound;
-private boolean lowerBoundMissed;
-private boolean markReached;
+  private boolean lowerBoundMissed;
+  private boolean markReached;
   private boolean tailDamaged;
 
   /** In the last replayed segment, the end of the frames known to be synced, and of all frames. */
@@ -36,8 +36,8 @@ private boolean markReached;
 
   private LogRecovery(HighWaterMark.@Nullable Mark mark) {
     lowerBound = mark != null && mark.lowerBound() ? mark : null;
-this.mark = lowerBound == null ? mark : null;
-lowerBoundMissed = lowerBound != null;
+    this.mark = lowerBound == null ? mark : null;
+    lowerBoundMissed = lowerBound != null;
   }
 
   /**
@@ -141,11 +141,14 @@ lowerBoundMissed = lowerBound != null;
       LogRecords.replayRecord(body, location, groups, suspendedGroups);
     }
     if (lowerBound != null && segment == SegmentFormat.getSegment(lowerBound.location())) {
-lowerBoundMissed = lowerBound.runId() != header.runId() || offset < SegmentFormat.getOffset(lowerBound.location());
-} else if (lowerBound != null && segmentSizes.firstKey() > SegmentFormat.getSegment(lowerBound.location())) {
-lowerBoundMissed = false;
-}
-if (mark != null
+      lowerBoundMissed =
+          lowerBound.runId() != header.runId()
+              || offset < SegmentFormat.getOffset(lowerBound.location());
+    } else if (lowerBound != null
+        && segmentSizes.firstKey() > SegmentFormat.getSegment(lowerBound.location())) {
+      lowerBoundMissed = false;
+    }
+    if (mark != null
         && mark.runId() == header.runId()
         && SegmentFormat.getSegment(mark.location()) == segment) {
       syncedOffset = SegmentFormat.getOffset(mark.location());
@@ -175,10 +178,9 @@ if (mark != null
       return;
     }
     boolean unproven = mark == null && !lowerBoundMissed;
-LOGGER.warn(
+    LOGGER.warn(
         "The log {}; its replicas count toward no quorum until they have caught up",
-        unproven ? "has no high-water mark, as after a reboot"
-            : "ends before its high-water mark");
+        unproven ? "has no high-water mark, as after a reboot" : "ends before its high-water mark");
     for (EntryIndex group : groups.values()) {
       GroupMetadata metadata = group.getMetadata();
       if (tailDamaged) {

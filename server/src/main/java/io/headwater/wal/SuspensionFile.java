@@ -24,9 +24,11 @@ final class SuspensionFile {
    * @param mark the high-water mark of the suspended segments
    */
   record Suspension(int firstActiveSegment, HighWaterMark.@Nullable Mark mark) {
-Suspension {
-// The file stores only an exact mark.
-mark = mark != null && mark.lowerBound() ? null : mark; } }
+    Suspension {
+      // The file stores only an exact mark.
+      mark = mark != null && mark.lowerBound() ? null : mark;
+    }
+  }
 
   private static final String FILE_NAME = "suspended";
   private static final String TEMPORARY_NAME = FILE_NAME + ".tmp";

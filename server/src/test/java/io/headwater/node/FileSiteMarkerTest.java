@@ -1,12 +1,12 @@
 package io.headwater.node;
 
-import io.headwater.simulation.SimulatedHighWaterMark;
-import io.headwater.wal.HighWaterMark;
-import io.headwater.record.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.config.NodeConfig;
+import io.headwater.record.Version;
+import io.headwater.simulation.SimulatedHighWaterMark;
+import io.headwater.wal.HighWaterMark;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,23 +49,24 @@ class FileSiteMarkerTest {
             () -> new FileSiteMarker(directory, config).getRemoteSites().equals(List.of("b", "c")));
   }
 
+  @Test
+  void storesTheLastPositionAndALowerBoundOfTheLog(@TempDir Path directory) {
+    var port = new AtomicInteger();
+    var configs = new TestConfigs(List.of("a"), 1, 1, _ -> "127.0.0.1:" + port.incrementAndGet());
+    var config = NodeConfig.parse(configs.formatConfig("a", "a-1"), directory.resolve("node.toml"));
+    var marker = new FileSiteMarker(directory, config);
+    DurableHighWaterMark mark = marker.openLowerBound(new SimulatedHighWaterMark());
+    marker.getServedIncarnations().recordPosition(3, new Version(7, 1), 0);
+    marker.getServedIncarnations().recordPosition(3, new Version(7, 2), 1);
+    mark.storeMark(new HighWaterMark.Mark(5, 100));
+    assertThat(mark.loadMark()).isEqualTo(new HighWaterMark.Mark(5, 100));
 
-@Test void storesTheLastPositionAndALowerBoundOfTheLog(@TempDir Path directory) {
-var port = new AtomicInteger();
-var configs = new TestConfigs(List.of("a"), 1, 1, _ -> "127.0.0.1:" + port.incrementAndGet());
-var config = NodeConfig.parse(configs.formatConfig("a", "a-1"), directory.resolve("node.toml"));
-var marker = new FileSiteMarker(directory, config);
-DurableHighWaterMark mark = marker.openLowerBound(new SimulatedHighWaterMark());
-marker.getServedIncarnations().recordPosition(3, new Version(7, 1), 0);
-marker.getServedIncarnations().recordPosition(3, new Version(7, 2), 1);
-mark.storeMark(new HighWaterMark.Mark(5, 100));
-assertThat(mark.loadMark()).isEqualTo(new HighWaterMark.Mark(5, 100));
+    mark.closeFile();
+    marker.closeFiles();
 
-mark.closeFile();
-marker.closeFiles();
-
-var rebooted = new FileSiteMarker(directory, config);
-assertThat(rebooted.getServedIncarnations().getPosition(3)).isEqualTo(new Version(7, 2));
-assertThat(rebooted.openLowerBound(new SimulatedHighWaterMark()).loadMark()).isEqualTo(new HighWaterMark.Mark(5, 100, /* lowerBound= */ true));
-}
+    var rebooted = new FileSiteMarker(directory, config);
+    assertThat(rebooted.getServedIncarnations().getPosition(3)).isEqualTo(new Version(7, 2));
+    assertThat(rebooted.openLowerBound(new SimulatedHighWaterMark()).loadMark())
+        .isEqualTo(new HighWaterMark.Mark(5, 100, /* lowerBound= */ true));
+  }
 }

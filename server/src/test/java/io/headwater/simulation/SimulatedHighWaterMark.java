@@ -7,12 +7,14 @@ public final class SimulatedHighWaterMark implements HighWaterMark {
   private Mark mark;
 
   /** Returns the mark after a reboot that keeps the marker directory. */
-public SimulatedHighWaterMark keepLowerBound() {
-var rebooted = new SimulatedHighWaterMark();
-rebooted.mark = mark == null ? null : new Mark(mark.runId(), mark.location(), /* lowerBound= */ true);
-return rebooted; }
+  public SimulatedHighWaterMark keepLowerBound() {
+    var rebooted = new SimulatedHighWaterMark();
+    rebooted.mark =
+        mark == null ? null : new Mark(mark.runId(), mark.location(), /* lowerBound= */ true);
+    return rebooted;
+  }
 
-@Override
+  @Override
   public Mark loadMark() {
     return mark;
   }

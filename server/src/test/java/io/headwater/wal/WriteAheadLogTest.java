@@ -142,22 +142,22 @@ class WriteAheadLogTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void lowerBoundRevealsAnOlderCopyAndProvesNoLogCurrent(boolean rolledBack) {
-appendEntries(group, 3);
-SimulatedDisk olderCopy = disk.copy();
-appendEntries(group, 1);
-HighWaterMark lowerBound = ((SimulatedHighWaterMark) mark).keepLowerBound();
-appendEntries(group, 1);
-disk = rolledBack ? olderCopy : disk;
-mark = lowerBound;
+  @ValueSource(booleans = {false, true})
+  void lowerBoundRevealsAnOlderCopyAndProvesNoLogCurrent(boolean rolledBack) {
+    appendEntries(group, 3);
+    SimulatedDisk olderCopy = disk.copy();
+    appendEntries(group, 1);
+    HighWaterMark lowerBound = ((SimulatedHighWaterMark) mark).keepLowerBound();
+    appendEntries(group, 1);
+    disk = rolledBack ? olderCopy : disk;
+    mark = lowerBound;
 
-restartProcess();
+    restartProcess();
 
-assertEquals(rolledBack ? Integrity.REPLACED : Integrity.UNPROVEN, group.getIntegrity());
-}
+    assertEquals(rolledBack ? Integrity.REPLACED : Integrity.UNPROVEN, group.getIntegrity());
+  }
 
-@Test
+  @Test
   void detectsLongerCopyFromAbandonedRun() {
     SimulatedDisk earlyCopy = disk.copy();
     restartProcess();

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -208,17 +208,38 @@ public record PromotionReport(
         List.copyOf(partitions));
   }
 
-  /**
-   * Returns this report with a loss window that stays open for each silent member of {@code
-   * document} that has no window of its own. It may have been promoted by force since the time that
-   * it has last confirmed, so the window starts no later than that time, if it is known.
-   *
-   * @param partitionStatuses those of the source
-   */
+  /** Like the other overload, at the source with {@code document} and {@code partitionStatuses}. */
   public PromotionReport includeSilentMembers(
       SiteMetadata document, Collection<ReplicationStatus> partitionStatuses) {
-    List<String> silentSites =
-        document.epochs().unansweredSites().stream()
+    return includeSilentMembers(
+        document,
+        document.epochs().unansweredSites(),
+        site -> {
+          long confirmedMillis =
+              partitionStatuses.stream()
+                  .flatMap(status -> status.sinks().stream())
+                  .filter(sink -> sink.name().equals(site))
+                  .mapToLong(sink -> sink.progress().completeThroughMillis())
+                  .min()
+                  .orElse(0);
+          // A later confirmation may come from new disks.
+          return Math.max(
+              confirmedMillis <= lossWindow.end().toEpochMilli() ? confirmedMillis : 0,
+              Objects.requireNonNullElse(document.getSinkSettings(site).lastContactMillis(), 0L));
+        });
+  }
+
+  /**
+   * Returns this report with a loss window that stays open for each of {@code unanswered} that is
+   * still a member with the same disks, and has no window of its own. It may have been promoted by
+   * force since its last contact, so the window starts no later than that.
+   *
+   * @param contactMillis returns the time of a site's last contact, or 0 if it is unknown
+   */
+  public PromotionReport includeSilentMembers(
+      SiteMetadata document, List<SiteMember> unanswered, ToLongFunction<String> contactMillis) {
+    List<SiteMember> silentSites =
+        unanswered.stream()
             .filter(
                 site -> {
                   SiteMember current = document.membership().findSite(site.name());
@@ -226,24 +247,25 @@ public record PromotionReport(
                       && current.state() == SiteMember.State.MEMBER
                       && current.incarnation() == site.incarnation();
                 })
-            .map(SiteMember::name)
+            // The previous source has a window unless it has answered without a loss.
+            .filter(site -> !site.name().equals(previousSource))
             .filter(
                 site ->
                     windows.stream()
-                        .noneMatch(window -> !window.inherited() && window.source().equals(site)))
+                        .noneMatch(
+                            window -> !window.inherited() && window.source().equals(site.name())))
             .toList();
     if (silentSites.isEmpty()) {
       return this;
     }
-    Instant start =
-        partitionStatuses.stream()
-            .flatMap(status -> status.sinks().stream())
-            .filter(
-                sink ->
-                    silentSites.contains(sink.name())
-                        && sink.progress().completeThroughMillis() != 0)
-            .map(sink -> Instant.ofEpochMilli(sink.progress().completeThroughMillis()))
-            .reduce(lossWindow.start(), BinaryOperator.minBy(Comparator.naturalOrder()));
+    long startMillis =
+        silentSites.stream()
+            .mapToLong(
+                site -> {
+                  long millis = contactMillis.applyAsLong(site.name());
+                  return millis != 0 ? millis : findEarliestContactMillis(document.epochs(), site);
+                })
+            .reduce(lossWindow.start().toEpochMilli(), Math::min);
     return new PromotionReport(
         epoch,
         previousSource,
@@ -253,11 +275,24 @@ public record PromotionReport(
         lossless,
         revocable,
         completeThrough,
-        new LossWindow(start, lossWindow.end(), /* sourceFenced= */ false),
+        new LossWindow(
+            Instant.ofEpochMilli(startMillis), lossWindow.end(), /* sourceFenced= */ false),
         windows,
         unansweredSites,
         unfencedRemovedSites,
         partitions);
+  }
+
+  /**
+   * Returns the start of the last epoch that {@code site} is known to have followed, or else of the
+   * first.
+   */
+  private static long findEarliestContactMillis(EpochState epochs, SiteMember site) {
+    return epochs.knownEpochs().stream()
+        .filter(record -> record.epoch() >= site.reconciledEpoch() && record.startMillis() != 0)
+        .mapToLong(EpochRecord::startMillis)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns whether no later contact with another site can change this report. */

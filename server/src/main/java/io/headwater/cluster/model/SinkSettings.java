@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  * @param epochOverride null unless the source must make that site follow it, whatever its promise
  * @param approval what the operator accepts for that site's next admission
  * @param waitCause why that site, by its last report, does not follow the source or is no voter
+ * @param lastContactMillis if that site has not answered this source's promotion, when its last
+ *     report had arrived; null if that is unknown, and below cluster version 2
  */
 public record SinkSettings(
     String name,
     boolean paused,
     @Nullable EpochOverride epochOverride,
     Approval approval,
-    @Nullable WaitCause waitCause) {
+    @Nullable WaitCause waitCause,
+    @Nullable Long lastContactMillis) {
   /**
    * Makes the source raise its epoch above {@code minEpoch}, and above any promise of the site.
    *
@@ -31,7 +34,7 @@ public record SinkSettings(
   }
 
   public static SinkSettings createDefault(String name) {
-    return new SinkSettings(name, false, null, Approval.NONE, null);
+    return new SinkSettings(name, false, null, Approval.NONE, null, null);
   }
 
   /** Returns the reset that is in force while the source is in {@code epoch}, or 0. */
@@ -45,18 +48,22 @@ public record SinkSettings(
   }
 
   public SinkSettings withPaused(boolean value) {
-    return new SinkSettings(name, value, epochOverride, approval, waitCause);
+    return new SinkSettings(name, value, epochOverride, approval, waitCause, lastContactMillis);
   }
 
   public SinkSettings withEpochOverride(@Nullable EpochOverride value) {
-    return new SinkSettings(name, paused, value, approval, waitCause);
+    return new SinkSettings(name, paused, value, approval, waitCause, lastContactMillis);
   }
 
   public SinkSettings withApproval(Approval value) {
-    return new SinkSettings(name, paused, epochOverride, value, waitCause);
+    return new SinkSettings(name, paused, epochOverride, value, waitCause, lastContactMillis);
   }
 
   public SinkSettings withWaitCause(@Nullable WaitCause value) {
-    return new SinkSettings(name, paused, epochOverride, approval, value);
+    return new SinkSettings(name, paused, epochOverride, approval, value, lastContactMillis);
+  }
+
+  public SinkSettings withLastContactMillis(@Nullable Long value) {
+    return new SinkSettings(name, paused, epochOverride, approval, waitCause, value);
   }
 }

@@ -44,7 +44,9 @@ public final class Procedures {
       new Procedure<>("scrub_replicas", String.class, ScrubTotals.class);
   static final Procedure<String, Integer> OVERRIDE_RECOVERY =
       new Procedure<>("override_recovery", String.class, Integer.class, Procedure.Effect.MUTATION);
-static final Procedure<String, Boolean> DISCARD_SERVED_POSITIONS = new Procedure<>("discard_served_positions", String.class, Boolean.class, Procedure.Effect.MUTATION);
+  static final Procedure<String, Boolean> DISCARD_SERVED_POSITIONS =
+      new Procedure<>(
+          "discard_served_positions", String.class, Boolean.class, Procedure.Effect.MUTATION);
 
   private final ControlContext context;
   private final MetadataGroup metadata;
@@ -95,8 +97,13 @@ static final Procedure<String, Boolean> DISCARD_SERVED_POSITIONS = new Procedure
         (partition, epoch) -> getControl(partition).createPartition(epoch));
     server.registerProcedure(
         SiteCreation.PREPARE_CREATION, (partition, _) -> getControl(partition).prepareCreation());
-    server.registerProcedure(DISCARD_SERVED_POSITIONS, (_, _) -> { context.siteMarker().getServedIncarnations().discardPositions(); return CompletableFuture.completedFuture(true); });
-server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
+    server.registerProcedure(
+        DISCARD_SERVED_POSITIONS,
+        (_, _) -> {
+          context.siteMarker().getServedIncarnations().discardPositions();
+          return CompletableFuture.completedFuture(true);
+        });
+    server.registerProcedure(OVERRIDE_RECOVERY, (_, _) -> node.overrideRecovery());
     server.registerProcedure(SCRUB_REPLICAS, (_, _) -> scrubs.scrubAllReplicas());
   }
 

@@ -15,6 +15,7 @@ import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.operations.DrainMessages.Reply;
 import io.headwater.cluster.operations.PromotionPlanner.Plan;
 import io.headwater.cluster.rpc.CallResults;
+import io.headwater.cluster.sites.ContactTimes;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.record.Epochs;
@@ -47,6 +48,7 @@ final class PromotionCoordinator {
   private final SiteContext context;
   private final PromotionOptions options;
   private final PromotionPlanner planner;
+  private final ContactTimes contactTimes;
 
   /** The candidacy that the site had when this command began to probe. */
   private long previousCandidacyEpoch = Epochs.NONE;
@@ -60,6 +62,7 @@ final class PromotionCoordinator {
   PromotionCoordinator(SiteContext context, SiteQueries queries, PromotionOptions options) {
     this.context = context;
     this.options = options;
+    contactTimes = queries.getContactTimes();
     planner = new PromotionPlanner(context, queries, context.getSiteName(), options);
   }
 
@@ -161,7 +164,7 @@ final class PromotionCoordinator {
     CompletableFuture<Plan> probe =
         planner.planCandidacy(options.getKind(), source, /* checksSource= */ options.restore());
     if (options.dryRun()) {
-      return probe.thenApply(planner::forecastPromotion);
+      return probe.thenCombine(contactTimes.requestTimes(), planner::forecastPromotion);
     }
     // A lost source's silence is measured during the probe.
     SourceDrain drain = createDrain(source);

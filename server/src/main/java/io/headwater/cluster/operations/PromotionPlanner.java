@@ -122,7 +122,7 @@ final class PromotionPlanner {
   }
 
   /** Returns the report of a dry run. It ignores the source, which may stop answering. */
-  PromotionReport forecastPromotion(Plan plan) {
+  PromotionReport forecastPromotion(Plan plan, Map<String, Long> contactMillis) {
     PromotionQuorum.Refusal refusal = plan.refusal();
     EpochRecord base = plan.findBaseEpoch();
     PromotionQuorum quorum = plan.quorum();
@@ -151,10 +151,14 @@ final class PromotionPlanner {
       forecasts.put(partition, LossWindows.forecastPromotion(request, answers, choice, nowMillis));
     }
     return PromotionReport.createForecast(
-        plan.candidacy().getEpoch(),
-        quorum.listUnansweredSites().stream().map(SiteMember::name).toList(),
-        refusal == null ? null : refusal.message(),
-        forecasts);
+            plan.candidacy().getEpoch(),
+            quorum.listUnansweredSites().stream().map(SiteMember::name).toList(),
+            refusal == null ? null : refusal.message(),
+            forecasts)
+        .includeSilentMembers(
+            context.getDocument().withMembership(quorum.getMembership()),
+            quorum.listUnansweredSites(),
+            site -> contactMillis.getOrDefault(site, 0L));
   }
 
   /**

@@ -369,7 +369,8 @@ public final class SiteOperations {
 
   /**
    * Makes the recovering replicas of the node {@code nodeName} count toward majorities. If their
-   * logs are not current, acknowledged writes can be lost, so all nodes that answer may then serve below their recorded positions. It needs no metadata leader.
+   * logs are not current, acknowledged writes can be lost, so all nodes that answer may then serve
+   * below their recorded positions. It needs no metadata leader.
    */
   public CompletableFuture<OverrideReport> overrideRecovery(String nodeName) {
     return context.runOperation(
@@ -387,7 +388,15 @@ public final class SiteOperations {
           return calls
               .callNodes(Procedures.OVERRIDE_RECOVERY, "", nodeIds, NODE_TIMEOUT)
               .thenApply(results -> new OverrideReport(nodeName, results.requireAll().getFirst()))
-.thenCompose(report -> calls.callNodes(Procedures.DISCARD_SERVED_POSITIONS, "", group.getDocument().getNodeIds(), Duration.ofSeconds(1)).thenApply(_ -> report));
+              .thenCompose(
+                  report ->
+                      calls
+                          .callNodes(
+                              Procedures.DISCARD_SERVED_POSITIONS,
+                              "",
+                              group.getDocument().getNodeIds(),
+                              Duration.ofSeconds(1))
+                          .thenApply(_ -> report));
         });
   }
 

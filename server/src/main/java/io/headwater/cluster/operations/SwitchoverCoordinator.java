@@ -1,6 +1,5 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.replication.state.LoadingCause;
 import static io.headwater.cluster.model.OperationException.Kind.REFUSED;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
@@ -26,6 +25,7 @@ import io.headwater.cluster.status.StatusAggregator;
 import io.headwater.cluster.status.StatusCollector;
 import io.headwater.cluster.status.WriteFaults;
 import io.headwater.record.Epochs;
+import io.headwater.replication.state.LoadingCause;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.TakeoverStatus;
@@ -316,7 +316,11 @@ public final class SwitchoverCoordinator {
   }
 
   private static boolean hasLostData(List<TakeoverStatus> statuses) {
-    return statuses.stream().anyMatch(status -> status.hasPeer(TakeoverStatus.Peer::aheadOfSource) || status.replication().loadingCause() == LoadingCause.FORMER_DISKS);
+    return statuses.stream()
+        .anyMatch(
+            status ->
+                status.hasPeer(TakeoverStatus.Peer::aheadOfSource)
+                    || status.replication().loadingCause() == LoadingCause.FORMER_DISKS);
   }
 
   private static void requireStreaming(

@@ -417,27 +417,30 @@ final class CandidacyDriver {
         : List.of();
   }
 
-  private static SiteMetadata beginFork(SiteMetadata document, PromotionQuorum quorum) {
+  private SiteMetadata beginFork(SiteMetadata document, PromotionQuorum quorum) {
     Candidacy candidacy = Objects.requireNonNull(document.epochs().candidacy());
     if (candidacy.forking()) {
       return document;
     }
     SiteMetadata result =
         PromiseRules.mergeMembership(document, quorum.getMembership()).beginFork();
-    return result
-        .withMembership(
-            inheritFailover(
-                quorum
-                    .recordVoters(result.membership(), candidacy.record().forced())
-                    .retainCandidate(candidacy.record().sourceSite()),
-                quorum,
-                candidacy.getEpoch()))
-        .withEpochs(
+    return queries
+        .getContactTimes()
+        .storeTimes(
             result
-                .epochs()
-                .withCandidacy(candidacy.markForking())
-                .withUnansweredSites(quorum.listUnansweredSites()))
-        .withWaitCause(null);
+                .withMembership(
+                    inheritFailover(
+                        quorum
+                            .recordVoters(result.membership(), candidacy.record().forced())
+                            .retainCandidate(candidacy.record().sourceSite()),
+                        quorum,
+                        candidacy.getEpoch()))
+                .withEpochs(
+                    result
+                        .epochs()
+                        .withCandidacy(candidacy.markForking())
+                        .withUnansweredSites(quorum.listUnansweredSites()))
+                .withWaitCause(null));
   }
 
   /** A source without a majority would get no lease, and its operator has accepted two writers. */

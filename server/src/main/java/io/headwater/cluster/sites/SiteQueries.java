@@ -59,9 +59,15 @@ public final class SiteQueries {
   private static final Duration SITE_TIMEOUT = Duration.ofSeconds(3);
 
   private final SiteContext context;
+  private final ContactTimes contactTimes;
 
   SiteQueries(SiteContext context) {
     this.context = context;
+    contactTimes = new ContactTimes(context);
+  }
+
+  public ContactTimes getContactTimes() {
+    return contactTimes;
   }
 
   void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
@@ -71,6 +77,7 @@ public final class SiteQueries {
         PROMISE_EPOCH, (partition, epoch) -> controls.apply(partition).promiseEpoch(epoch));
     server.registerProcedure(
         REQUIRE_REVISION, (partition, revision) -> controls.apply(partition).recordDrain(revision));
+    contactTimes.registerHandlers(server);
     context.remoteCalls().registerProcedure(GET_REPORT, _ -> readLocalReport());
     context.remoteCalls().registerProcedure(REQUEST_PROMISE, this::answerCandidate);
     context.remoteCalls().registerProcedure(GET_ANSWERS, this::readLocalPage);

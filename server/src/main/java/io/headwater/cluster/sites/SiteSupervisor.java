@@ -82,6 +82,7 @@ public final class SiteSupervisor {
 
   public void handleGossip(String remoteSite, ByteReader reader) {
     gossip.handleMessage(remoteSite, reader);
+    queries.getContactTimes().recordReport(remoteSite);
   }
 
   /** Notes a higher epoch that a partition of this node has heard of from a member. */

@@ -188,7 +188,12 @@ public final class StatusAggregator {
           null);
     }
     for (LoadingCause lostWrites : List.of(LoadingCause.BEHIND_SINK, LoadingCause.FORMER_DISKS)) {
-if (document.epochs().isSource() && samples.values().stream().anyMatch(sample -> sample.fresh() && sample.status().loadingCause() == lostWrites)) { return new WaitCause(lostWrites.getDescription(), WaitCause.Command.PROMOTE); } }
+      if (document.epochs().isSource()
+          && samples.values().stream()
+              .anyMatch(sample -> sample.fresh() && sample.status().loadingCause() == lostWrites)) {
+        return new WaitCause(lostWrites.getDescription(), WaitCause.Command.PROMOTE);
+      }
+    }
     WaitCause cause = document.findWaitCause();
     return cause != null ? cause : findInactiveFailover();
   }

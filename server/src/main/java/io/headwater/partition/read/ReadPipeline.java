@@ -141,7 +141,8 @@ public final class ReadPipeline {
    */
   public void submitOperations(List<? extends Operation> operations) {
     // A replica is also withheld while it replays its log, which the barrier waits for.
-if (!replica.isServing() && !replica.isWithheld()) { Operation.failOperations(operations, Failure.LOADING);
+    if (!replica.isServing() && !replica.isWithheld()) {
+      Operation.failOperations(operations, Failure.LOADING);
       return;
     }
     replica

@@ -1,37 +1,38 @@
 package io.headwater.replication.state;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import io.headwater.record.Version;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.record.Epochs;
+import io.headwater.record.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each partition, the incarnations of its Raft group from which one node has served data, the
- * latest last, the highest epoch in which it has served from the latest, and a recent position through which it was complete. It is stored outside
- * the data directory. Thread-safe.
+ * latest last, the highest epoch in which it has served from the latest, and a recent position
+ * through which it was complete. It is stored outside the data directory. Thread-safe.
  *
- * <p>Format 1: a version byte and a list of partitions, each with its list of incarnations and its epoch. Then follows a list of partitions with their positions, which 0.4.0 omits and ignores.
+ * <p>Format 1: a version byte and a list of partitions, each with its list of incarnations and its
+ * epoch. Then follows a list of partitions with their positions, which 0.4.0 omits and ignores.
  */
 public final class ServedIncarnations {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_INCARNATION_COUNT = 16;
 
-/** Each report costs a sync of the marker directory. */
-private static final Duration POSITION_REPORT_INTERVAL = Duration.ofSeconds(1);
+  /** Each report costs a sync of the marker directory. */
+  private static final Duration POSITION_REPORT_INTERVAL = Duration.ofSeconds(1);
 
   private final SortedMap<Integer, List<Integer>> incarnationsByPartition = new TreeMap<>();
   private final SortedMap<Integer, Long> epochsByPartition = new TreeMap<>();
   private final SortedMap<Integer, Version> positionsByPartition = new TreeMap<>();
-private final Runnable changeListener;
-private boolean hasUnreportedPosition;
-private @Nullable Long lastReportNanos;
+  private final Runnable changeListener;
+  private boolean hasUnreportedPosition;
+  private @Nullable Long lastReportNanos;
 
   /** {@code changeListener} must not block. */
   public ServedIncarnations(Runnable changeListener) {
@@ -47,9 +48,11 @@ private @Nullable Long lastReportNanos;
       incarnationsByPartition.put(partition, reader.readList(ByteReader::readVarintAsInt));
       epochsByPartition.put(partition, reader.readLong());
     }
-if (reader.getRemaining() > 0) {
-reader.readList(input -> Map.entry(input.readVarintAsInt(), Version.readFrom(input))).forEach(entry -> positionsByPartition.put(entry.getKey(), entry.getValue()));
-}
+    if (reader.getRemaining() > 0) {
+      reader
+          .readList(input -> Map.entry(input.readVarintAsInt(), Version.readFrom(input)))
+          .forEach(entry -> positionsByPartition.put(entry.getKey(), entry.getValue()));
+    }
   }
 
   public synchronized byte[] encodeState() {
@@ -61,8 +64,10 @@ reader.readList(input -> Map.entry(input.readVarintAsInt(), Version.readFrom(inp
                 .writeVarint(partition)
                 .writeList(incarnations, (incarnation, output) -> output.writeVarint(incarnation))
                 .writeLong(getEpoch(partition)));
-    writer.writeList(positionsByPartition.entrySet(), (entry, output) -> entry.getValue().writeTo(output.writeVarint(entry.getKey())));
-return writer.toByteArray();
+    writer.writeList(
+        positionsByPartition.entrySet(),
+        (entry, output) -> entry.getValue().writeTo(output.writeVarint(entry.getKey())));
+    return writer.toByteArray();
   }
 
   public synchronized List<Integer> getIncarnations(int partition) {
@@ -83,19 +88,29 @@ return writer.toByteArray();
   }
 
   /** Returns {@link Version#ZERO} if no position is recorded. */
-public synchronized Version getPosition(int partition) { return positionsByPartition.getOrDefault(partition, Version.ZERO); }
+  public synchronized Version getPosition(int partition) {
+    return positionsByPartition.getOrDefault(partition, Version.ZERO);
+  }
 
-/** Records that the latest incarnation of {@code partition} has served {@code position}. */
-public synchronized void recordPosition(int partition, Version position, long nowNanos) {
-hasUnreportedPosition |= !position.equals(positionsByPartition.put(partition, position));
-if (hasUnreportedPosition && (lastReportNanos == null || Math.abs(nowNanos - lastReportNanos) >= POSITION_REPORT_INTERVAL.toNanos())) {
-hasUnreportedPosition = false; lastReportNanos = nowNanos; changeListener.run();
-}}
+  /** Records that the latest incarnation of {@code partition} has served {@code position}. */
+  public synchronized void recordPosition(int partition, Version position, long nowNanos) {
+    hasUnreportedPosition |= !position.equals(positionsByPartition.put(partition, position));
+    if (hasUnreportedPosition
+        && (lastReportNanos == null
+            || Math.abs(nowNanos - lastReportNanos) >= POSITION_REPORT_INTERVAL.toNanos())) {
+      hasUnreportedPosition = false;
+      lastReportNanos = nowNanos;
+      changeListener.run();
+    }
+  }
 
-/** Lets all partitions serve from any position. */
-public synchronized void discardPositions() { positionsByPartition.clear(); changeListener.run(); }
+  /** Lets all partitions serve from any position. */
+  public synchronized void discardPositions() {
+    positionsByPartition.clear();
+    changeListener.run();
+  }
 
-/** Makes {@code incarnation}, which serves in {@code epoch}, the latest of {@code partition}. */
+  /** Makes {@code incarnation}, which serves in {@code epoch}, the latest of {@code partition}. */
   public synchronized void recordIncarnation(int partition, int incarnation, long epoch) {
     List<Integer> incarnations = new ArrayList<>(getIncarnations(partition));
     // The replay of the log after a restart passes through earlier epochs.

@@ -149,10 +149,10 @@ public final class PendingWrites {
 
   /** Returns whether enough sinks are connected that a wait for them can end. */
   boolean canConfirm() {
-if (snapshot.state.isForkUnconfirmed() && sinks.get().isEmpty()) {
-// The source's role starts once its fork is applied.
-return true;
-}
+    if (snapshot.state.isForkUnconfirmed() && sinks.get().isEmpty()) {
+      // The source's role starts once its fork is applied.
+      return true;
+    }
     return writes.isEmpty()
         ? hasEnoughSinks(ConfirmingSink::isAvailable)
         : hasEnoughSinks(writes.element(), ConfirmingSink::isAvailable);

@@ -214,7 +214,8 @@ public final class EpochTransitions {
     boolean drained =
         candidate != null
             && !candidate.learner
-            && candidate.completePosition.equals(partition.position()) && !hasLostWrites(context);
+            && candidate.completePosition.equals(partition.position())
+            && !hasLostWrites(context);
     SourceTime time = context.readSourceTime();
     closeOwnPeriod(context);
     // A site that learns of this epoch from one partition needs a start that holds for all.
@@ -245,7 +246,8 @@ public final class EpochTransitions {
                             time.clockId()),
                         sink.getValue().countMergedWrites(partition)))
             .toList();
-    if (hasLostWrites(context)) { state.learner = true;
+    if (hasLostWrites(context)) {
+      state.learner = true;
       state.sink.discardTimes();
     }
     state.source.clearSinks();
@@ -269,9 +271,11 @@ public final class EpochTransitions {
     return record == null || record.learner || known.forced() ? 0 : record.completeThroughMillis;
   }
 
-  private static boolean hasLostWrites(LeaderContext context) { return context.state().source.isBehindSink() || context.getReplica().isWithheld(); }
+  private static boolean hasLostWrites(LeaderContext context) {
+    return context.state().source.isBehindSink() || context.getReplica().isWithheld();
+  }
 
-private static void closeOwnPeriod(LeaderContext context) {
+  private static void closeOwnPeriod(LeaderContext context) {
     ReplicationState state = context.state();
     Version position = context.getPendingState().getState().position();
     History.Branch first = Objects.requireNonNull(state.history.findFirstBranch(position.epoch()));

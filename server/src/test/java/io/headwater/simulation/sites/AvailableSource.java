@@ -34,7 +34,8 @@ final class AvailableSource {
     long nowNanos = deployment.simulator.getNanoTime();
     // A source on older disks stops once a sink or its markers contradict it.
     if (!log.isSource()
-        || (log.site.rollbackNanos >= 0 && (!log.state.isServing() || log.site.isWithheld(log.partition)))
+        || (log.site.rollbackNanos >= 0
+            && (!log.state.isServing() || log.site.isWithheld(log.partition)))
         || log.site.activeFaultCount > 0
         || mayLackLease(nowNanos)
         || deployment.operator.mayDrainSource()

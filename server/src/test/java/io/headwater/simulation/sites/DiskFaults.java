@@ -165,11 +165,19 @@ final class DiskFaults {
     repairs.scheduleSiteRepair(site, () -> nodes.forEach(SiteNode::startProcess));
   }
 
-  private boolean keepsMarkers() { return deployment.simulator.getSeed() % 3 != 0; }
+  private boolean keepsMarkers() {
+    return deployment.simulator.getSeed() % 3 != 0;
+  }
 
-private void restoreData(SiteNode node, SiteNode.DataDirectory data) { if (keepsMarkers()) { node.restoreDataBesideMarkers(data); } else { node.restoreData(data); } }
+  private void restoreData(SiteNode node, SiteNode.DataDirectory data) {
+    if (keepsMarkers()) {
+      node.restoreDataBesideMarkers(data);
+    } else {
+      node.restoreData(data);
+    }
+  }
 
-private Consumer<SiteNode> pickStopMethod() {
+  private Consumer<SiteNode> pickStopMethod() {
     return random.nextBoolean() ? SiteNode::killProcess : SiteNode::losePower;
   }
 
@@ -263,7 +271,8 @@ private Consumer<SiteNode> pickStopMethod() {
     repairs.stopNodes(List.of(node), pickStopMethod());
     if (fault == Fault.WIPE) {
       node.wipeData();
-    } else if (fault == Fault.ROLLBACK) { restoreData(node, backups.get(node));
+    } else if (fault == Fault.ROLLBACK) {
+      restoreData(node, backups.get(node));
     } else if (!node.disk.listFiles().isEmpty()) {
       String fileName = RunParameters.pickElement(random, node.disk.listFiles());
       int size = node.disk.getFileSize(fileName);

@@ -10,6 +10,7 @@ import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,11 +82,13 @@ final class LossWindowTest {
     slow.promoteSite(slow.siteB, 0);
     // A packet of the new epoch would stop its writes before the fence.
     slow.dropMessages(siteA, SourceMessage.class);
-    slow.deployment.reconnectSite(siteA);
     List<ClientOperation> writes = new ArrayList<>();
     Instant lastReplyTime = Instant.MIN;
 
-    for (int step = 0; step < 300; step++) {
+    for (int step = 0; step < 350; step++) {
+      if (step == 50) {
+        slow.deployment.reconnectSite(siteA);
+      }
       writes.add(
           slow.deployment.clients.submitOperation(
               slow.findLeader(siteA), ClientOperation.Kind.UPDATE, List.of(slow.getKey(0))));
@@ -219,6 +222,46 @@ final class LossWindowTest {
     }
     sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
     assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
+  }
+
+  @Test
+  void windowAndForecastCoverASilentMemberIfTheSourceIsLostToo() {
+    sites.runForSeconds(30);
+    Instant contactTime = sites.getWallTime(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    Instant writeTime = sites.getWallTime(sites.siteC);
+    writeKey(sites.siteB);
+    sites.runForSeconds(10);
+    sites.isolateAllSites();
+
+    PromotionReport forecast =
+        sites.runCommand(
+            sites.siteC, operations -> operations.forcePromotion(/* dryRun= */ true, 0));
+    PromotionReport report = sites.forcePromotion(sites.siteC, 0);
+
+    assertThat(List.of(forecast, report, getReport(sites.siteC)))
+        .allSatisfy(checked -> assertThat(checked.lossWindow().start()).isBefore(writeTime));
+    assertThat(report.lossWindow().start())
+        .isAfter(Collections.min(List.of(contactTime, report.completeThrough())).minusSeconds(6));
+  }
+
+  @Test
+  void windowStartsWithTheEpochIfTheLastContactOfASilentMemberIsUnknown() {
+    // The window starts on the slower clock.
+    sites.siteC.nodes.forEach(node -> node.jumpClock(Duration.ofHours(3).toMillis()));
+    sites.runForSeconds(30);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    writeKey(sites.siteB);
+    sites.runForSeconds(10);
+    sites.isolateAllSites();
+    sites.siteC.nodes.forEach(SiteNode::losePower);
+    sites.deployment.startNodes();
+    sites.runForSeconds(5);
+
+    assertThat(sites.forcePromotion(sites.siteC, 0).lossWindow().start().toEpochMilli())
+        .isLessThanOrEqualTo(sites.siteA.document.epochs().knownEpochs().getFirst().startMillis());
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.headwater.simulation.sites;
 
-import java.time.Duration;
-import io.headwater.keyspace.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.WaitCause;
+import io.headwater.keyspace.Failure;
 import io.headwater.simulation.sites.ClientOperation.Kind;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,9 @@ final class OlderDisksTest {
   void overrideAcceptsTheOlderDisks() {
     var _ = rollBackUnreplicatedWrite(3);
 
-    var _ = sites.runCommand(sites.siteA, operations -> operations.overrideRecovery(sites.siteA.getHostName(0)));
+    var _ =
+        sites.runCommand(
+            sites.siteA, operations -> operations.overrideRecovery(sites.siteA.getHostName(0)));
 
     sites.writeKey(sites.siteA, key);
     sites.checkConvergence();
@@ -69,18 +71,25 @@ final class OlderDisksTest {
   @Test
   void restartedFollowerIsNotLoadingWhileItReplaysItsLog() {
     startSites(3);
-    SiteNode follower =
-        sites.siteA.nodes.get((sites.findLeader(sites.siteA).nodeId + 1) % 3);
+    SiteNode follower = sites.siteA.nodes.get((sites.findLeader(sites.siteA).nodeId + 1) % 3);
     sites.runForSeconds(30);
-var flushedImage = follower.copyData().image();
-sites.writeAllKeys(sites.siteA); sites.runForSeconds(2); follower.killProcess();
-follower.restoreDataBesideMarkers(new SiteNode.DataDirectory(follower.copyData().disk(), flushedImage));
-follower.startProcess();
-    while (follower.core.findPartition(0) == null) { sites.deployment.simulator.runFor(Duration.ofNanos(10_000)); }
-assertThat(follower.core.findPartition(0).getReplica().isWithheld()).isTrue();
+    var flushedImage = follower.copyData().image();
+    sites.writeAllKeys(sites.siteA);
+    sites.runForSeconds(2);
+    follower.killProcess();
+    follower.restoreDataBesideMarkers(
+        new SiteNode.DataDirectory(follower.copyData().disk(), flushedImage));
+    follower.startProcess();
+    while (follower.core.findPartition(0) == null) {
+      sites.deployment.simulator.runFor(Duration.ofNanos(10_000));
+    }
+    assertThat(follower.core.findPartition(0).getReplica().isWithheld()).isTrue();
 
-    for (int count = 0; count < 20; count++) { assertThat(sites.tryOperation(follower, Kind.READ, key).failure).isNotEqualTo(Failure.LOADING); }
-sites.waitUntil(() -> sites.tryOperation(follower, Kind.READ, key).succeeded);
+    for (int count = 0; count < 20; count++) {
+      assertThat(sites.tryOperation(follower, Kind.READ, key).failure)
+          .isNotEqualTo(Failure.LOADING);
+    }
+    sites.waitUntil(() -> sites.tryOperation(follower, Kind.READ, key).succeeded);
   }
 
   @Test

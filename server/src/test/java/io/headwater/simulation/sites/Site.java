@@ -171,9 +171,14 @@ final class Site {
   }
 
   /** Returns whether the markers of a running node keep its replica from serving. */
-boolean isWithheld(int partition) { return nodes.stream().filter(SiteNode::isRunning).map(node -> node.core.findPartition(partition)).anyMatch(hosted -> hosted != null && hosted.getReplica().isWithheld()); }
+  boolean isWithheld(int partition) {
+    return nodes.stream()
+        .filter(SiteNode::isRunning)
+        .map(node -> node.core.findPartition(partition))
+        .anyMatch(hosted -> hosted != null && hosted.getReplica().isWithheld());
+  }
 
-boolean hadFaultSince(long timeNanos) {
+  boolean hadFaultSince(long timeNanos) {
     return activeFaultCount > 0 || lastFaultEndNanos >= timeNanos;
   }
 

@@ -1,7 +1,7 @@
 package io.headwater.simulation.sites;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Copies of the disks of all nodes of {@code site}, from one moment. */
 record SiteDisks(
@@ -20,9 +20,11 @@ record SiteDisks(
   }
 
   /** Powers the site off, and replaces its disks with the copies. */
-  void rollBack(Deployment deployment) { rollBack(deployment, SiteNode::restoreData); }
+  void rollBack(Deployment deployment) {
+    rollBack(deployment, SiteNode::restoreData);
+  }
 
-void rollBack(Deployment deployment, BiConsumer<SiteNode, SiteNode.DataDirectory> restore) {
+  void rollBack(Deployment deployment, BiConsumer<SiteNode, SiteNode.DataDirectory> restore) {
     deployment.log.traceEvent(() -> site + " returns to older disks");
     deployment.log.countEvent("rollbacks of a site");
     nodes.forEach(SiteNode::losePower);

@@ -19,7 +19,6 @@ import io.headwater.simulation.SimulatedProcess;
 import io.headwater.simulation.SimulatedSiteMarker;
 import io.headwater.storage.EngineNodeStore;
 import io.headwater.storage.PartitionStore;
-
 import io.headwater.wal.LogConfig;
 import io.headwater.wal.LogEnvironment;
 import java.nio.file.Path;
@@ -191,7 +190,8 @@ final class SiteNode {
     deployment.network.powerOff(process);
     disk.losePower(deployment.random);
     // A task that is inside a sync continues, and must not change the disk.
-    disk = disk.copy(); mark = mark.keepLowerBound();
+    disk = disk.copy();
+    mark = mark.keepLowerBound();
   }
 
   DataDirectory copyData() {
@@ -199,16 +199,19 @@ final class SiteNode {
   }
 
   /**
- * Replaces the data directory of this stopped node with a copy of {@code data}. Its markers then
- * prove no later position, as if they were part of the snapshot.
- */
-void restoreData(DataDirectory data) {
-served.discardPositions();
-if (!poweredOn) { mark = new SimulatedHighWaterMark(); }
-restoreDataBesideMarkers(data); }
+   * Replaces the data directory of this stopped node with a copy of {@code data}. Its markers then
+   * prove no later position, as if they were part of the snapshot.
+   */
+  void restoreData(DataDirectory data) {
+    served.discardPositions();
+    if (!poweredOn) {
+      mark = new SimulatedHighWaterMark();
+    }
+    restoreDataBesideMarkers(data);
+  }
 
-/** Like {@link #restoreData}, but the marker directory stays current. */
-void restoreDataBesideMarkers(DataDirectory data) {
+  /** Like {@link #restoreData}, but the marker directory stays current. */
+  void restoreDataBesideMarkers(DataDirectory data) {
     deployment.log.traceEvent(() -> "replace the data of " + name);
     disk = data.disk().copy();
     image = data.image();
@@ -221,7 +224,8 @@ void restoreDataBesideMarkers(DataDirectory data) {
   }
 
   void wipeData() {
-    restoreDataBesideMarkers(new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
+    restoreDataBesideMarkers(
+        new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
   }
 
   void jumpClock(long offsetMillis) {

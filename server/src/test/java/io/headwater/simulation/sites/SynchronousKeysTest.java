@@ -349,23 +349,27 @@ final class SynchronousKeysTest {
     assertThat(sites.readKey(sites.siteC, purchase)).isEqualTo(write.writeId);
   }
 
-  @Test void switchoverRefusesNoReadAtItsTarget() { startSites(1, 1);
-sites.writeKey(sites.siteA, purchase);
+  @Test
+  void switchoverRefusesNoReadAtItsTarget() {
+    startSites(1, 1);
+    sites.writeKey(sites.siteA, purchase);
 
-List<ClientOperation> reads = new ArrayList<>();
-var switchover = deployment.operator.switchSource(sites.siteA, sites.siteB);
+    List<ClientOperation> reads = new ArrayList<>();
+    var switchover = deployment.operator.switchSource(sites.siteA, sites.siteB);
 
-while (!switchover.isDone()) {
-sites.siteB.nodes.forEach(node -> reads.add(deployment.clients.submitOperation(node, Kind.READ, List.of(purchase))));
-deployment.simulator.runFor(Duration.ofNanos(50_000));
-}
-sites.runForSeconds(5);
+    while (!switchover.isDone()) {
+      sites.siteB.nodes.forEach(
+          node ->
+              reads.add(deployment.clients.submitOperation(node, Kind.READ, List.of(purchase))));
+      deployment.simulator.runFor(Duration.ofNanos(50_000));
+    }
+    sites.runForSeconds(5);
 
-assertThat(switchover).isCompleted();
-assertThat(reads).noneMatch(read -> read.failure == Failure.UNCONFIRMED_READ);
-}
+    assertThat(switchover).isCompleted();
+    assertThat(reads).noneMatch(read -> read.failure == Failure.UNCONFIRMED_READ);
+  }
 
-@Test
+  @Test
   void oneSinkConfirmsTheForkIfWritesNeedTwo() {
     startSites(1, 2);
     int writeId = sites.writeKey(sites.siteA, purchase);
