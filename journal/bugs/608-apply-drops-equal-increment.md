@@ -8,3 +8,11 @@
 - **Tests.** `LostTransactionTest.reportsAConflictWhenBothEpochsAddedTheSameAmount` and `LostWriteOrderTest.repeatsAWriteThatTwoSitesListOnce` failed.
   A case of `PagedCollectionTest` had pinned the bug for a sorted set; it now expects the conflict, and that `--overwrite` writes nothing.
 - **Cost.** One row of 25 bytes per applied key, until no site has lost writes. Release 0.4.0 never reads these rows. Equal values that both sites wrote need a `discard`.
+
+## After a failback
+
+- **Found by** an independent model that tested this fix. A switchover between the two sites' commands made the source forget the first, and `--overwrite` repeated the write.
+- **Fix.** The site that ran `apply` keeps the rows too, and a source keeps them when it is fenced. A row holds the position of the apply, and counts while the history contains it.
+- **Tests.** `LostWriteOrderTest.repeatsAWriteThatTwoSitesListOnceAcrossChangesOfSource` failed in both cases. `repeatsAWriteAgainWhoseRepetitionWasLost` guards the opposite mistake.
+- **Cost.** A row now has 33 bytes, and the site that ran `apply` keeps its rows until it is the source.
+- **What remains.** With four or more sites, the source can move to one that has no row. It reports a conflict, which only `--overwrite` repeats. Replicating the rows as hidden records would close that; it was not built.

@@ -18,3 +18,10 @@
   Four tests of restores had asserted that an expiry is listed; three now assert the opposite, and one adds a client's `EXPIRE`. `NoSilentLoss` no longer demands that row.
 - **Cost.** About 12 bytes per tombstone of an expiry, and one more field in `KeyMetadata`. It is written from `cluster_version` 2.
 - **What remains.** A sink that has shown an expiry which a forced promotion lacks still quarantines the key, because serving it again would go back. One lost member of a collection must still be found in `list --json`.
+
+## The statement omitted keys
+
+- **Found by** an independent model that tested this fix. The preview reported 0 keys, and the overwrite revived a key that the source had deleted while it was absent.
+- **Cause.** The site's copy has no trace of such a write, or of a tombstone that it has purged.
+- **Fix.** The preview accounts for every selected key. After a plain `apply`, all that remain are named as conflicts. Before it, those without a visible change are counted separately. Asking the source would send every value twice.
+- **Test.** `LostTransactionTest.previewCountsAKeyWhoseChangeOnlyTheSourceKnows`, which does not compile without the new field.

@@ -8,4 +8,10 @@
   or is replaced at once. The key stays listed, and the command succeeds once its writers pause. Blocking those writers at the source would stall clients for a round trip per page, and still erase those writes.
 - **Tests.** In `CancelledApplyTest`, `cancelledApplyKeepsALaterWrite` and `overwriteKeepsAWriteThatFollowsItsStartUntilItIsRepeated` failed. The test of a busy key now expects the conflict, and then the success.
 - **Cost.** One field in `Restore`, sent from `cluster_version` 2. An absent key also stays a conflict if its partition purges over 1,024 newer deletes during the command.
-- **What remains.** A later write that changes nothing, such as a `DEL` of an absent key, has no version, and does not stop an overwrite.
+
+## Writes without a version
+
+- **Found by** an independent model that tested this fix: a cancelled overwrite still undid a later `DEL` of an absent key.
+- **Fix.** The row of such a write in `MissedRemovals` now holds the source's time, and the page carries the time of the last mark before the command. A position would not do: on an idle partition it is equal before and after the write.
+- **Test.** `CancelledApplyTest.cancelledOverwriteKeepsALaterDeleteOfAnAbsentKey` failed in both cases.
+- **What remains.** This order relies on the clocks of the source's nodes if its leader changes while the page is under way.

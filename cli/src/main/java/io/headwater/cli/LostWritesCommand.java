@@ -3,8 +3,10 @@ package io.headwater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.headwater.client.AdminClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -172,7 +174,7 @@ final class LostWritesCommand {
     public Integer call() throws IOException {
       if (overwrite) {
         PrintWriter errors = spec.commandLine().getErr();
-        errors.print(formatPreview(runOperation("/v1/lost-writes/preview", createSelection())));
+        errors.print(formatPreview(requestPreview()));
         errors.flush();
       }
       JsonNode result =
@@ -195,13 +197,27 @@ final class LostWritesCommand {
           : checkSelection(result.path("applied_count").asLong());
     }
 
+    private JsonNode requestPreview() throws IOException {
+      try {
+        return runOperation("/v1/lost-writes/preview", createSelection());
+      } catch (AdminClient.RejectedException e) {
+        if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
+          throw e;
+        }
+        throw new IOException(
+            adminAddress
+                + " runs an earlier release, which cannot tell what --overwrite replaces; upgrade this site first",
+            e);
+      }
+    }
+
     private static String formatPreview(JsonNode preview) {
       long keyCount = preview.path("key_count").asLong();
       long collectionCount = preview.path("collection_count").asLong();
       var text =
           new StringBuilder(
               String.format(
-                  Locale.ROOT, "Keys whose newer state --overwrite replaces: %,d.%n", keyCount));
+                  Locale.ROOT, "Keys in conflict that --overwrite replaces: %,d.%n", keyCount));
       if (collectionCount > 0) {
         text.append(
             String.format(
@@ -220,6 +236,14 @@ final class LostWritesCommand {
       }
       if (keyCount > listedKeys.size()) {
         text.append(String.format(Locale.ROOT, "  and %,d more%n", keyCount - listedKeys.size()));
+      }
+      long uncheckedCount = preview.path("unchecked_key_count").asLong();
+      if (uncheckedCount > 0) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "Further keys that it replaces, and that only an apply without --overwrite can prove unchanged: %,d.%n",
+                uncheckedCount));
       }
       return text.toString();
     }

@@ -1,7 +1,6 @@
 package io.headwater.replication;
 
 import io.headwater.partition.log.PartitionRole;
-import io.headwater.record.Version;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
@@ -15,6 +14,7 @@ import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
+import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.Incident;
 import io.headwater.replication.state.Incidents;
@@ -27,9 +27,11 @@ import io.headwater.storage.PartitionView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,11 +191,16 @@ final class LostWriteRequests {
         result,
         () -> {
           requireCompleteList(selection);
+          Set<Long> checkedEpochs =
+              incidents.findIncidents(selection.epoch()).stream()
+                  .filter(incident -> incident.checked)
+                  .map(incident -> incident.epoch)
+                  .collect(Collectors.toSet());
           UnresolvedWriteTable.readGroups(
               context,
               selectIncidents(selection, incident -> isApplicable(incident, selection)),
               selection,
-              OverwritePreview::computePreview,
+              (view, groups) -> OverwritePreview.computePreview(view, groups, checkedEpochs),
               result::complete);
         });
   }
@@ -204,7 +211,10 @@ final class LostWriteRequests {
       boolean overwrite,
       CompletableFuture<ApplyResult> result) {
     beginChange(result);
-    Version startPosition = context.getAppliedState().position();
+    var start =
+        new SinkMessage.OverwriteLimit(
+            context.getAppliedState().position(),
+            isSource() ? context.readSourceTime() : context.state().sink.lastMarkTime);
     submitRequest(
         result,
         () -> {
@@ -227,7 +237,7 @@ final class LostWriteRequests {
                         groups,
                         selection.keys().isEmpty(),
                         overwrite,
-                        startPosition,
+                        start,
                         result);
                 resumeRestore();
               });

@@ -124,6 +124,7 @@ final class PartitionReplicator implements LeaderListener {
   public void observeWrites(WriteSet writes) {
     if (writes.beginsFlush()) {
       state.takeover.flushEpoch = state.epoch;
+      MissedRemovals.recordFlush(context);
       context.addStateToEntry();
     }
     if (role instanceof SourceRole

@@ -72,6 +72,26 @@ class CancelledApplyTest {
     assertThat(sites.readKeys("b", "key")).containsExactly("later");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelledOverwriteKeepsALaterDeleteOfAnAbsentKey(boolean hasTombstone) {
+    loseWrite();
+    if (hasTombstone) {
+      sites.writeKeys("b", "key=earlier");
+      sites.writeKeys("b", "key");
+      sites.runForSeconds(2);
+    }
+    sites.deployment.cutSite("a");
+    cancelApplyAfterOneSecond(/* overwrite= */ true);
+    sites.writeKeys("b", "key");
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(10);
+
+    assertThat(sites.readKeys("b", "key")).containsExactly(TakeoverScript.ABSENT);
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, true).appliedCount()).isOne();
+  }
+
   /** The first lost write fills a page, so the second is sent after the later write has arrived. */
   @ParameterizedTest
   @ValueSource(strings = {"key=later", "key"})

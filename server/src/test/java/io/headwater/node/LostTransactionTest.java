@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.record.SlotGroups;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.PartitionStore;
@@ -155,6 +156,25 @@ class LostTransactionTest {
 
     assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(2, 0, 0, 0));
     assertThat(readAccounts()).startsWith("0", "100", "0");
+  }
+
+  @Test
+  void previewCountsAKeyWhoseChangeOnlyTheSourceKnows() {
+    startAndCutSource("");
+    sites.writeKeys("a", "session=token");
+    failOver();
+    sites.writeKeys("b", "session");
+
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("a").previewOverwrite(DEFAULT)))
+        .isEqualTo(new OverwritePreview(0, 1, 0, List.of()));
+    assertThat(sites.applyWrites(DEFAULT, false).conflictCount()).isOne();
+    assertThat(
+            sites
+                .deployment
+                .awaitResult(sites.getLostWrites("a").previewOverwrite(DEFAULT))
+                .largestKeys())
+        .extracting(OverwritePreview.Replacement::key)
+        .containsExactly("session");
   }
 
   @Test

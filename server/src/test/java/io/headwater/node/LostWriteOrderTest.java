@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lost write takes effect once, after the writes that preceded it and before no newer one. */
 class LostWriteOrderTest {
@@ -54,6 +56,44 @@ class LostWriteOrderTest {
             sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, overwrite)))
         .isEqualTo(new ApplyResult(1, 0, 0, 0));
     assertThat(sites.readKeys("c", "coins")).containsExactly(laterValue);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "ab"})
+  void repeatsAWriteThatTwoSitesListOnceAcrossChangesOfSource(String laterSources) {
+    sites.cutSites("b");
+    sites.writeKeys("a", "coins=100");
+    sites.promoteIsolatedSite("b");
+    sites.healLinks("b");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    sites.writeKeys("b", "coins=30");
+    laterSources.chars().mapToObj(Character::toString).forEach(this::switchSource);
+
+    assertThat(sites.deployment.awaitResult(sites.getLostWrites("c").applyWrites(DEFAULT, true)))
+        .isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(sites.readKeys("c", "coins")).containsExactly("30");
+  }
+
+  @Test
+  void repeatsAWriteAgainWhoseRepetitionWasLost() {
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1);
+    var fourSites = new TakeoverScript(deployment);
+    fourSites.cutSites("b", "d");
+    fourSites.writeKeys("a", "coins=100");
+    fourSites.promoteIsolatedSite("b");
+    fourSites.healLinks("b");
+    fourSites.cutSites("c", "d");
+    assertThat(fourSites.applyWrites(DEFAULT, false).appliedCount()).isOne();
+    deployment.awaitResult(deployment.getOperations("d-1").forcePromotion(false, 0));
+    deployment.network.healAll();
+    fourSites.waitUntilStreaming("d");
+    fourSites.discardWrites("a", DEFAULT);
+    deployment.awaitResult(deployment.getOperations("a-1").promoteSite(false, 0));
+    fourSites.waitUntilStreaming("a");
+
+    deployment.awaitResult(fourSites.getLostWrites("c").applyWrites(DEFAULT, true));
+
+    assertThat(fourSites.readKeys("c", "coins")).containsExactly("100");
   }
 
   @Test

@@ -132,10 +132,11 @@ class LostWritesTest {
     awaitCondition().until(() -> "newer".equals(readKey(SOURCE, "motto")));
     List<String> statement =
         List.of(
-            "Keys whose newer state --overwrite replaces: 2.",
+            "Keys in conflict that --overwrite replaces: 2.",
             "Collections among them, which lose every newer change of any member: 1.",
             "  board: whole zset of 3 members -> whole zset of 2 members",
-            "  motto: string of 5 bytes -> string of 3 bytes");
+            "  motto: string of 5 bytes -> string of 3 bytes",
+            "Further keys that it replaces, and that only an apply without --overwrite can prove unchanged: 1.");
 
     CommandResult refused = deployment.runAdmin(SOURCE, "lost-writes", "apply", "--overwrite");
 

@@ -9,6 +9,7 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
@@ -16,7 +17,7 @@ import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -163,7 +164,7 @@ public final class LostWriteOperations {
         APPLY,
         selection,
         (commandId, scope) ->
-            selectIncident(selection)
+            selectIncident(selection, overwrite)
                 .thenApply(
                     selected ->
                         new ApplyRequest(
@@ -175,24 +176,42 @@ public final class LostWriteOperations {
   public CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection) {
     return context.runOperation(
         () ->
-            selectIncident(selection)
+            selectIncident(selection, /* overwrite= */ true)
                 .thenCompose(selected -> calls.awaitLeaders(PREVIEW, selected, getPartitions()))
                 .thenApply(
                     results ->
-                        results.requireAll().stream()
+                        requireUpgraded(results).stream()
                             .reduce(OverwritePreview::addPreview)
                             .orElseThrow()));
   }
 
   /** A partition that has not diverged in the site's last incident knows only an earlier one. */
-  private CompletableFuture<WriteSelection> selectIncident(WriteSelection selection) {
+  private CompletableFuture<WriteSelection> selectIncident(
+      WriteSelection selection, boolean overwrite) {
     if (selection.epoch() != WriteSelection.NO_EPOCH) {
       return CompletableFuture.completedFuture(selection);
     }
     return calls
         .awaitLeaders(FIND_LAST_INCIDENT, true, getPartitions())
         .thenApply(
-            results -> selection.withLastIncidentEpoch(Collections.max(results.requireAll())));
+            results -> {
+              // A leader of release 0.4.0 selects its own last incident, and keeps every conflict.
+              Collection<Long> epochs =
+                  !overwrite && results.lacksOnlyUnknownProcedures()
+                      ? results.values().values()
+                      : requireUpgraded(results);
+              return selection.withLastIncidentEpoch(
+                  epochs.stream().reduce(Epochs.NONE, Math::max));
+            });
+  }
+
+  private static <R> List<R> requireUpgraded(CallResults<R> results) {
+    if (results.lacksOnlyUnknownProcedures()) {
+      throw new OperationException(
+          OperationException.Kind.REFUSED,
+          "some nodes of this site run an earlier release, which cannot tell what --overwrite replaces; upgrade them first");
+    }
+    return results.requireAll();
   }
 
   /** See {@link ReplicationControl#discardUnresolvedWrites}. */

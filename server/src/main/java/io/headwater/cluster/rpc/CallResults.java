@@ -12,6 +12,14 @@ import java.util.SortedMap;
  */
 public record CallResults<R>(
     SortedMap<Integer, R> values, SortedMap<Integer, String> errors, boolean timedOut) {
+  /**
+   * Returns whether some targets have failed, and all because their release lacks the procedure.
+   */
+  public boolean lacksOnlyUnknownProcedures() {
+    return !errors.isEmpty()
+        && errors.values().stream().allMatch(error -> error.contains(CallServer.UNKNOWN_PROCEDURE));
+  }
+
   /** Returns the values in the order of their targets, or throws if any target has none. */
   public List<R> requireAll() {
     if (errors.isEmpty()) {

@@ -36,6 +36,9 @@ public final class CallServer {
     CompletableFuture<? extends R> handleCall(int target, A argument, BooleanSupplier isLeaseValid);
   }
 
+  /** Callers recognize this text, also from earlier releases. */
+  static final String UNKNOWN_PROCEDURE = "this release has no procedure ";
+
   static final Duration LEASE_DURATION = Duration.ofSeconds(2);
 
   /** Much longer than the client's retransmission period. */
@@ -151,7 +154,7 @@ public final class CallServer {
     Registration registration = handlers.get(request.procedure());
     try {
       if (registration == null) {
-        throw new IllegalStateException("this release has no procedure " + request.procedure());
+        throw new IllegalStateException(UNKNOWN_PROCEDURE + request.procedure());
       }
       return registration
           .handler()

@@ -84,6 +84,9 @@ public final class LostWriteReceiver {
     RowRange.matchPrefix(new ByteWriter().writeString(sinkName).toByteArray())
         .deleteRows(context.leader(), Table.APPLIED_GROUPS);
     MissedRemovals.releaseRows(context);
+    if (!MissedRemovals.mayHaveLostWrites(context.state())) {
+      RepeatedWrites.deleteRows(context);
+    }
     context.commitState(() -> {});
   }
 
@@ -172,7 +175,15 @@ public final class LostWriteReceiver {
       synchronousWrites.addInternalWrite(Statements.getKeys(writes), start);
     }
     context.getEntryBuilder().changeRow(Table.APPLIED_GROUPS, rowKey, new byte[0]);
-    writes.forEach(write -> RepeatedWrites.addWrite(context, write));
+    Version position = context.getPendingState().getState().position();
+    for (Statement write : writes) {
+      RepeatedWrites.addWrite(
+          context,
+          Statements.getKey(write),
+          write.version(),
+          Statements.getWholeRecord(write),
+          position);
+    }
     return true;
   }
 
@@ -189,18 +200,19 @@ public final class LostWriteReceiver {
   }
 
   private boolean mayOverwrite(
-      RestoreGroup group, List<Statement> writes, @Nullable Version limit) {
+      RestoreGroup group, List<Statement> writes, SinkMessage.@Nullable OverwriteLimit limit) {
     return (!isUnconfirmed(group) || writes.stream().allMatch(this::hasBaseRecord))
         && (limit == null
             || writes.stream()
                 .noneMatch(write -> mayHaveChangedAfter(Statements.getKey(write), limit)));
   }
 
-  private boolean mayHaveChangedAfter(Key key, Version position) {
+  private boolean mayHaveChangedAfter(Key key, SinkMessage.OverwriteLimit limit) {
     KeyMetadata current = context.getPendingState().getKeyMetadata(key);
-    return current != null
-        ? current.version().isAfter(position)
-        : context.leader().mayHavePurgedChangeAfter(key, position);
+    return MissedRemovals.mayContainKeyAfter(context, key, limit.time())
+        || (current != null
+            ? current.version().isAfter(limit.position())
+            : context.leader().mayHavePurgedChangeAfter(key, limit.position()));
   }
 
   /** A source knows what it has applied since its fork, also in the epochs before a raise. */

@@ -54,7 +54,7 @@ public final class LostWriteRestore {
   private final long epoch;
   private final String sourceSite;
   private final boolean overwrite;
-  private final @Nullable Version overwriteLimit;
+  private final SinkMessage.@Nullable OverwriteLimit overwriteLimit;
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
   private final boolean wholeIncidents;
@@ -74,7 +74,7 @@ public final class LostWriteRestore {
   /**
    * Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. A page can
    * arrive after the command has failed, so {@code overwrite} replaces no change after {@code
-   * startPosition}, which this site had when the command began.
+   * start} of the command.
    */
   public LostWriteRestore(
       LeaderContext context,
@@ -83,7 +83,7 @@ public final class LostWriteRestore {
       List<Groups> selected,
       boolean wholeIncidents,
       boolean overwrite,
-      Version startPosition,
+      SinkMessage.OverwriteLimit start,
       CompletableFuture<ApplyResult> result) {
     this.context = context;
     this.commandId = commandId;
@@ -93,7 +93,7 @@ public final class LostWriteRestore {
     this.overwrite = overwrite;
     overwriteLimit =
         overwrite && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
-            ? startPosition
+            ? start
             : null;
     this.result = result;
     lastLiveNanos = context.getNanoTime();
@@ -217,7 +217,7 @@ public final class LostWriteRestore {
     for (int index = 0; index < sentGroups.size(); index++) {
       List<Row> group = sentGroups.get(index);
       if (answered.reply.appliedGroups().get(index)) {
-        deleteGroup(group);
+        deleteGroup(group, answered.reply.position());
       } else if (answered.reply.unconfirmedGroups().get(index)) {
         refusedCount += group.size();
       } else {
@@ -229,11 +229,14 @@ public final class LostWriteRestore {
     current.scope.commitState(() -> readPage(current));
   }
 
-  private void deleteGroup(List<Row> group) {
+  private void deleteGroup(List<Row> group, Version appliedPosition) {
     for (Row row : group) {
+      UnresolvedWriteTable.Content write = row.content();
+      RepeatedWrites.addWrite(
+          context, write.key(), write.version(), write.record(), appliedPosition);
       context.getEntryBuilder().changeRow(Table.UNRESOLVED_WRITES, row.rowKey(), null);
-      if (row.content().quarantined()) {
-        Quarantine.releaseKey(context.leader(), row.content().key());
+      if (write.quarantined()) {
+        Quarantine.releaseKey(context.leader(), write.key());
       }
     }
     context

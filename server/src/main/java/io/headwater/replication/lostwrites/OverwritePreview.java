@@ -12,21 +12,26 @@ import io.headwater.storage.PartitionView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that have changed since their lost writes, and that an overwrite would take back. It is
- * computed from this site's copy of the source.
+ * The keys that an overwrite would take back. It is computed from this site's copy of the source.
  *
+ * @param keyCount those that have changed since their lost writes, or that an apply has kept
+ * @param uncheckedKeyCount the others. Only the source knows if they have had a write that left no
+ *     version, or a delete whose tombstone this site has purged.
  * @param collectionCount the part of {@code keyCount} that holds a collection now
  * @param largestKeys at most {@link #MAX_LISTED_KEYS}, collections first, by descending size
  */
-public record OverwritePreview(long keyCount, long collectionCount, List<Replacement> largestKeys) {
+public record OverwritePreview(
+    long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys) {
   public static final int MAX_LISTED_KEYS = 20;
 
   private static final int MAX_KEY_CHARACTERS = 256;
-  private static final OverwritePreview EMPTY = new OverwritePreview(0, 0, List.of());
+  private static final OverwritePreview EMPTY = new OverwritePreview(0, 0, 0, List.of());
+  private static final OverwritePreview UNCHECKED = new OverwritePreview(0, 1, 0, List.of());
   private static final Comparator<Replacement> ORDER =
       Comparator.comparing(
               Replacement::current,
@@ -69,13 +74,16 @@ public record OverwritePreview(long keyCount, long collectionCount, List<Replace
     }
   }
 
-  public static OverwritePreview computePreview(PartitionView view, List<Groups> selected) {
+  /** An apply has covered the incidents of {@code checkedEpochs}, so it has kept all their rows. */
+  public static OverwritePreview computePreview(
+      PartitionView view, List<Groups> selected, Set<Long> checkedEpochs) {
     OverwritePreview[] total = {EMPTY};
     for (Groups groups : selected) {
+      boolean checked = checkedEpochs.contains(groups.epoch());
       groups.scanRows(
           view,
           row -> {
-            total[0] = total[0].addPreview(previewWrite(view, row.content()));
+            total[0] = total[0].addPreview(previewWrite(view, row.content(), checked));
             return true;
           });
     }
@@ -83,31 +91,34 @@ public record OverwritePreview(long keyCount, long collectionCount, List<Replace
   }
 
   public OverwritePreview addPreview(OverwritePreview other) {
-    return other.keyCount == 0
-        ? this
-        : new OverwritePreview(
-            keyCount + other.keyCount,
-            collectionCount + other.collectionCount,
-            Stream.concat(largestKeys.stream(), other.largestKeys.stream())
+    return new OverwritePreview(
+        keyCount + other.keyCount,
+        uncheckedKeyCount + other.uncheckedKeyCount,
+        collectionCount + other.collectionCount,
+        other.largestKeys.isEmpty()
+            ? largestKeys
+            : Stream.concat(largestKeys.stream(), other.largestKeys.stream())
                 .sorted(ORDER)
                 .limit(MAX_LISTED_KEYS)
                 .toList());
   }
 
-  private static OverwritePreview previewWrite(PartitionView view, Content write) {
-    if (write.uncertain() || !hasChanged(write, view.getMetadata(write.key()))) {
+  private static OverwritePreview previewWrite(PartitionView view, Content write, boolean checked) {
+    KeyMetadata metadata = view.getMetadata(write.key());
+    if (write.uncertain()
+        || (write.record() == null && (metadata == null || metadata.isTombstone()))) {
       return EMPTY;
+    }
+    if (!checked && !hasChanged(write, metadata)) {
+      return UNCHECKED;
     }
     Value current = Value.describeRecord(view.getRecord(write.key()));
     Value lost = Value.describeRecord(write.record());
-    if (current.equals(Value.ABSENT) && lost.equals(Value.ABSENT)) {
-      return EMPTY;
-    }
     String key = write.key().toString();
     String shownKey =
         key.length() > MAX_KEY_CHARACTERS ? key.substring(0, MAX_KEY_CHARACTERS) + "..." : key;
     return new OverwritePreview(
-        1, current.isCollection() ? 1 : 0, List.of(new Replacement(shownKey, current, lost)));
+        1, 0, current.isCollection() ? 1 : 0, List.of(new Replacement(shownKey, current, lost)));
   }
 
   private static boolean hasChanged(Content write, @Nullable KeyMetadata current) {

@@ -349,13 +349,21 @@ public sealed interface SinkMessage extends Message {
   }
 
   /**
+   * What a sink knew of its source when an overwrite began.
+   *
+   * @param time that of the last mark; it orders the writes that have no version
+   */
+  record OverwriteLimit(Version position, SourceTime time) {}
+
+  /**
    * Asks the source to repeat lost writes, which are the statements. A statement's base version is
    * that of the record that the source must still have, or null if it must have none.
    *
-   * @param overwriteLimit if not null, {@code overwrite} replaces no change after this position.
-   *     Release 0.4.0 cannot read it.
+   * @param overwriteLimit if not null, {@code overwrite} replaces no later write. Release 0.4.0
+   *     cannot read it.
    */
-  record Restore(boolean overwrite, @Nullable Version overwriteLimit, List<RestoreGroup> groups)
+  record Restore(
+      boolean overwrite, @Nullable OverwriteLimit overwriteLimit, List<RestoreGroup> groups)
       implements SinkMessage {
     private static final int OVERWRITE_FLAG = 1;
     private static final int LIMIT_FLAG = 2;
@@ -364,7 +372,9 @@ public sealed interface SinkMessage extends Message {
       int flags = reader.readByte();
       return new Restore(
           (flags & OVERWRITE_FLAG) != 0,
-          (flags & LIMIT_FLAG) != 0 ? Version.readFrom(reader) : null,
+          (flags & LIMIT_FLAG) != 0
+              ? new OverwriteLimit(Version.readFrom(reader), SourceTime.readFrom(reader))
+              : null,
           reader.readList(RestoreGroup::readFrom));
     }
 
@@ -374,7 +384,8 @@ public sealed interface SinkMessage extends Message {
           .writeEnum(Type.RESTORE)
           .writeByte((overwrite ? OVERWRITE_FLAG : 0) | (overwriteLimit != null ? LIMIT_FLAG : 0));
       if (overwriteLimit != null) {
-        overwriteLimit.writeTo(writer);
+        overwriteLimit.position.writeTo(writer);
+        overwriteLimit.time.writeTo(writer);
       }
       writer.writeList(groups, RestoreGroup::writeTo);
     }

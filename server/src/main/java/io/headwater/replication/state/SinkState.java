@@ -16,6 +16,9 @@ public final class SinkState {
   /** The same on the source's clock, for the writes of one epoch. It starts a loss window. */
   public SourceTime sourceTime = SourceTime.UNKNOWN;
 
+  /** The source's time in the last mark that this leader has received. Not stored. */
+  public SourceTime lastMarkTime = SourceTime.UNKNOWN;
+
   /** An upper bound for how far the clock of {@link #sourceTime} is ahead of this site's. */
   public long sourceClockLeadMillis;
 

@@ -114,6 +114,9 @@ public final class StreamReceiver {
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.getPendingState().getState().position();
     listener.setConfirmingSinks(mark.confirmingSinksHash());
+    state.sink.lastMarkTime =
+        new SourceTime(
+            position.epoch(), mark.sourceMillis(), mark.backwardStepMillis(), mark.clockId());
     Watermark time =
         Watermark.convertNanoTime(
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
@@ -130,9 +133,7 @@ public final class StreamReceiver {
     }
     if (!state.coverage.hasGap() && position.epoch() == state.epoch) {
       if (listener.proposeCompleteThrough(time, batches.isEntryRequired())) {
-        state.sink.sourceTime =
-            new SourceTime(
-                position.epoch(), mark.sourceMillis(), mark.backwardStepMillis(), mark.clockId());
+        state.sink.sourceTime = state.sink.lastMarkTime;
         state.sink.sourceClockLeadMillis = Math.max(0, mark.sourceMillis() - time.wallMillis());
         batches.requireEntry();
       }
