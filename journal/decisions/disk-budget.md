@@ -29,6 +29,9 @@ The spare space travels in the control plane's heartbeat. Raft's responses would
 `SpaceReclaimer` asks RocksDB for the size of the trimmed key range instead of counting trims: nearly all rows of a healthy stream are trimmed before they reach a file,
 and a counter would not survive a restart. For the same reason, overwritten bytes count only as far as the files have grown.
 
+The bounds apply to a node's totals, and take the excess from the largest partitions. Equal shares were built first, and [purged tombstones that freed nothing](../bugs/722-full-disk-purges-few-tombstones.md).
+An export is ended only while space is low, because deleting its hard links frees their space at once. A [full sink](../bugs/625-full-sink.md) and a [move](../bugs/720-repair-fills-disks.md) use the same number.
+
 ## Limits
 
 - A full minority still takes entries until it has no byte left. Refusing them would keep its reserve, but it could then not reach the later deletes either.

@@ -4,4 +4,9 @@ package io.headwater.storage;
 public interface DatabaseExporter extends Exporter {
   /** Returns the rows of the copy. Close the result before calling any other method. */
   Engine.Snapshot openRows();
+
+  /** Returns the size of the files that the engine has deleted and only this copy keeps. */
+  default long measureRetainedBytes() {
+    return 0;
+  }
 }

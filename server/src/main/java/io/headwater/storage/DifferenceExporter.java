@@ -46,6 +46,7 @@ final class DifferenceExporter implements DatabaseExporter {
 
   private final Function<EngineView, CopyState> stateReader;
   private final DatabaseExporter files;
+  private final Runnable spaceCheck;
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private List<Version> leafVersions = List.of();
 
@@ -59,7 +60,10 @@ final class DifferenceExporter implements DatabaseExporter {
   private boolean finished;
   private long chunkCount;
 
-  DifferenceExporter(DatabaseExporter files, Function<EngineView, CopyState> stateReader) {
+  /** {@code spaceCheck} precedes each chunk, and may throw. */
+  DifferenceExporter(
+      DatabaseExporter files, Function<EngineView, CopyState> stateReader, Runnable spaceCheck) {
+    this.spaceCheck = spaceCheck;
     this.stateReader = stateReader;
     this.files = files;
   }
@@ -77,6 +81,7 @@ final class DifferenceExporter implements DatabaseExporter {
 
   @Override
   public byte @Nullable [] readChunk() {
+    spaceCheck.run();
     Engine.Snapshot view = rows;
     if (view == null) {
       return files.readChunk();

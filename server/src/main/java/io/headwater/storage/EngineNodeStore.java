@@ -40,9 +40,8 @@ public final class EngineNodeStore implements NodeStore {
 
   @Override
   public void reclaimSpace(long spareBytes, long minFreeBytes) {
-    long shareBytes = Math.floorDiv(spareBytes, Math.max(1, partitions.size()));
     for (EnginePartitionStore partition : partitions.values()) {
-      partition.reclaimer.reclaimSpace(shareBytes, spareBytes < minFreeBytes);
+      partition.reclaimer.reclaimSpace(spareBytes, minFreeBytes, partitions.size());
     }
   }
 

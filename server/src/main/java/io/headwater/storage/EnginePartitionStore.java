@@ -393,7 +393,7 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
         state.header(),
         state.tree(),
         engine.getFileBytes(),
-        new DifferenceExporter(files, this::readCopyState));
+        new DifferenceExporter(files, this::readCopyState, reclaimer.createExportCheck(files)));
   }
 
   private List<Mutation> createInstallMutations(EngineView copy, byte[] header) {

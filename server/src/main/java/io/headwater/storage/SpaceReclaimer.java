@@ -1,5 +1,7 @@
 package io.headwater.storage;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +17,8 @@ final class SpaceReclaimer {
   /** Trimmed rows that a snapshot has kept are compacted again after this many checks. */
   private static final int QUEUE_RETRY_CHECK_COUNT = 30;
 
+  private static final long MIN_RETAINED_EXPORT_BYTES = 16 << 20;
+
   private final Engine engine;
   private final EnginePartitionStore store;
 
@@ -24,6 +28,11 @@ final class SpaceReclaimer {
   private final AtomicLong overwrittenBytes = new AtomicLong();
   private long minFileBytes = Long.MAX_VALUE;
   private boolean compacted;
+
+  /** Counts the calls of {@link #reclaimSpace} that found the space low. */
+  private final AtomicLong lowSpaceCount = new AtomicLong();
+
+  private volatile long spareBytes = Long.MAX_VALUE;
 
   /** Confines the next two fields to one task at a time. */
   private final AtomicBoolean checkingQueue = new AtomicBoolean();
@@ -45,10 +54,13 @@ final class SpaceReclaimer {
   /**
    * See {@link NodeStore#reclaimSpace}. One thread calls this.
    *
-   * @param shareBytes this partition's share of the spare space; negative if the disk is full
-   * @param spaceLow whether the spare space is less than the reserve
+   * @param partitionCount the number of partitions that share the disk
    */
-  void reclaimSpace(long shareBytes, boolean spaceLow) {
+  void reclaimSpace(long nodeSpareBytes, long minFreeBytes, int partitionCount) {
+    spareBytes = nodeSpareBytes;
+    long shareBytes = Math.floorDiv(nodeSpareBytes, partitionCount);
+    boolean spaceLow = nodeSpareBytes < minFreeBytes;
+    lowSpaceCount.addAndGet(spaceLow ? 1 : 0);
     long fileBytes = engine.getFileBytes();
     minFileBytes = Math.min(minFileBytes, fileBytes);
     // Most overwrites of a busy key reach no file.
@@ -75,6 +87,26 @@ final class SpaceReclaimer {
             }
           });
     }
+  }
+
+  /**
+   * Returns a check for each chunk of {@code files}. While space is low, it ends an export that
+   * keeps more bytes of compacted files than remain spare. The receiver can start another.
+   */
+  Runnable createExportCheck(DatabaseExporter files) {
+    var checkedCount = new AtomicLong(lowSpaceCount.get());
+    return () -> {
+      long count = lowSpaceCount.get();
+      if (checkedCount.getAndSet(count) != count) {
+        long retainedBytes = files.measureRetainedBytes();
+        if (retainedBytes > Math.max(MIN_RETAINED_EXPORT_BYTES, spareBytes)) {
+          String message =
+              "the copy of partition=%d was ended, because it keeps %d MiB of replaced files on a disk that is nearly full"
+                  .formatted(store.partition, retainedBytes >> 20);
+          throw new UncheckedIOException(message, new IOException(message));
+        }
+      }
+    };
   }
 
   private void reclaimTrimmedRows(long maxTrimmedBytes) {

@@ -1,5 +1,6 @@
 package io.headwater.cluster.membership;
 
+import io.headwater.wal.LogConfig;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Member;
@@ -62,8 +63,11 @@ final class MoveSpace {
             .distinct()
             .mapToLong(move -> estimateFileBytes(layout, move))
             .sum();
+    // A partition that the log still holds is replayed, so the target's log stores it too.
+    long logBytes = Math.min(reservedBytes + copyBytes, LogConfig.DEFAULT.maxLogBytes());
     // The estimate is inexact, and clients write meanwhile.
-    long requiredBytes = copyBytes + Math.min(copyBytes, context.config().storage().minFreeBytes());
+    long marginBytes = Math.min(copyBytes, context.config().storage().minFreeBytes());
+    long requiredBytes = copyBytes + logBytes + marginBytes;
     Long spareBytes = directory.findSpareBytes(nodeId);
     if (spareBytes != null && reservedBytes + requiredBytes <= spareBytes) {
       reportedNodeIds.remove(nodeId);

@@ -1,5 +1,7 @@
 package io.headwater.storage.rocks;
 
+import java.util.Objects;
+import java.util.Map;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
@@ -40,6 +42,22 @@ final class RocksExporter extends RocksFileExporter implements DatabaseExporter 
   @Override
   public Engine.Snapshot openRows() {
     return provider.openDatabase(directory, RocksOptions.Mode.READ_ONLY);
+  }
+
+  @Override
+  public long measureRetainedBytes() {
+    long byteCount = 0;
+    for (String name : RocksFiles.listNames(directory)) {
+      try {
+        Map<String, Object> file = Files.readAttributes(directory.resolve(name), "unix:nlink,size");
+        if (Objects.equals(file.get("nlink"), 1) && file.get("size") instanceof Long size) {
+          byteCount += size;
+        }
+      } catch (IOException exception) {
+        // The read of this file reports the failure.
+      }
+    }
+    return byteCount;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.headwater.storage.rocks;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.headwater.storage.Exporter;
 import static io.headwater.storage.rocks.TestStores.createKey;
 import static io.headwater.storage.rocks.TestStores.waitForFlush;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -196,6 +198,30 @@ class CompactionTest {
       List<byte[]> keptRows = new ArrayList<>();
       store.scanTable(Table.QUEUE, new byte[0], (_, row) -> keptRows.add(row));
       assertThat(keptRows).hasSize(10);
+    }
+  }
+
+  @Test
+  void endsAnExportThatKeepsReplacedFilesOnAFullDisk(@TempDir Path directory) throws Exception {
+    RocksEngineProvider engines = TestStores.openEngines(directory);
+    try (NodeStore nodeStore = new EngineNodeStore(engines)) {
+      PartitionStore store = nodeStore.openPartition(0);
+      TestStores.writeRecords(store, 24, 1 << 20);
+      try (Exporter exporter = store.openExport().get().exporter()) {
+        for (int index = 0; index < 24; index++) {
+          TestStores.writeRecord(store, createKey(index), 100 + index, null);
+        }
+        nodeStore.reclaimSpace(FULL, 0);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> engines.openEngine(0).getFileBytes() < 1 << 20);
+
+        assertThatThrownBy(exporter::readChunk).hasMessageContaining("nearly full");
+      }
+      try (Exporter exporter = store.openExport().get().exporter()) {
+        nodeStore.reclaimSpace(FULL, 0);
+        assertThat(exporter.readChunk()).isNotNull();
+      }
     }
   }
 
