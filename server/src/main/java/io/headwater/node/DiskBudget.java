@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * (journal/decisions/disk-budget.md). Queries are thread-safe and do not block.
  */
 final class DiskBudget {
-  /** The spare bytes of a full disk. */
-  static final long FULL = -1;
-
   static final Duration UPDATE_PERIOD = Duration.ofMillis(250);
 
   private static final int UPDATES_PER_RECLAIM = 4;
@@ -62,11 +59,13 @@ final class DiskBudget {
 
   /** Returns whether this node is below its reserve, or a write of it has found no space. */
   boolean isDiskFull() {
-    return raftHost.isDiskFull() || store.getStatus().diskFull();
+    return getSpareBytes() < 0;
   }
 
+  /** Returns a negative number if the disk is full. */
   long getSpareBytes() {
-    return isDiskFull() ? FULL : Math.max(FULL, raftHost.getFreeBytes() - minFreeBytes);
+    // A quota can end before the free space does.
+    return (store.getStatus().diskFull() ? -1 : raftHost.getFreeBytes()) - minFreeBytes;
   }
 
   /** Returns whether this node or most voters of {@code partition} cannot store more data. */
@@ -109,7 +108,6 @@ final class DiskBudget {
                     queues,
                     tombstones)));
     if (++updateCount % UPDATES_PER_RECLAIM == 0) {
-      // A quota can end before the free space does.
       store.reclaimSpace(localSpareBytes, minFreeBytes);
     }
   }
@@ -132,12 +130,15 @@ final class DiskBudget {
             .toList();
     long majorityBytes =
         descendingBytes.get(Math.min(voters.size() / 2, descendingBytes.size() - 1));
+    long requiredDiskBytes = Math.min(majorityBytes, localSpareBytes);
     return new Limits(
-        majorityBytes == FULL,
-        configuredBounds.withBoundsBelow(
+        majorityBytes < 0,
+        configuredBounds.withDiskLimits(
             queues.computeBound(descendingBytes.getLast()),
             tombstones.computeBound(
-                Math.max(minFreeBytes / 2, Math.min(majorityBytes, localSpareBytes)))));
+                Math.max(minFreeBytes / 2, requiredDiskBytes)),
+            // A former source that is full needs some space to rejoin and to apply its lost writes.
+            requiredDiskBytes < -minFreeBytes / 2));
   }
 
   /** The sizes of the queues, or of the tombstones, of this node's replicas. */

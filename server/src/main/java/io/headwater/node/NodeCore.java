@@ -371,7 +371,8 @@ public final class NodeCore implements KeyValueService {
         settings.fullsyncInterval(),
         settings.catchUp(),
         config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR / maxReplicasPerNode,
-        settings.synchronousKeys());
+        settings.synchronousKeys(),
+        /* sinkDiskFull= */ false);
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {

@@ -173,7 +173,7 @@ public final class RaftHost implements Consensus {
 
   /** Returns whether new writes should be refused for lack of disk space. Does not block. */
   public boolean isDiskFull() {
-    return context.freeBytes < context.config.minFreeBytes() || context.log.isBlockedByFullDisk();
+    return getFreeBytes() < context.config.minFreeBytes();
   }
 
   /** See {@link WriteAheadLog#getWriteFailure}. */
@@ -181,9 +181,12 @@ public final class RaftHost implements Consensus {
     return context.log.getWriteFailure();
   }
 
-  /** Returns the free space of the log's disk, measured twice a second. Does not block. */
+  /**
+   * Returns the free space of the log's disk, measured twice a second, or -1 while the log waits for
+   * space. Does not block.
+   */
   public long getFreeBytes() {
-    return context.freeBytes;
+    return context.log.isBlockedByFullDisk() ? -1 : context.freeBytes;
   }
 
   /** Returns the number of group commits since the start. */

@@ -102,7 +102,7 @@ final class InboundHandshake {
   }
 
   private boolean isDiskFull() {
-    return context.getReplica().getContext().diskFull().getAsBoolean()
+    return context.getConfig().sinkDiskFull()
         && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5;
   }
 

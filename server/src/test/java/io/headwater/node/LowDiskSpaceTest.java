@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import io.headwater.replication.state.WriteSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
@@ -92,7 +93,7 @@ class LowDiskSpaceTest {
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key" + index).toList();
     sites.writeRandomValues("a", keys.subList(0, 100), 1000);
     sites.waitUntilStreaming("a");
-    sites.deployment.hosts.get("b-1").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    sites.deployment.hosts.get("b-1").disk.setFreeBytes(MIN_FREE_BYTES / 2 - 1);
     sites.runForSeconds(5);
     sites.deployment.deleteKey("a-1", "key0");
     sites.runForSeconds(1);
@@ -114,6 +115,22 @@ class LowDiskSpaceTest {
     sites.deployment.hosts.get("b-1").disk.setFreeBytes(2 * MIN_FREE_BYTES);
     sites.waitUntilStreaming("a");
     assertThat(sites.listPublishedKeys("b", keys)).isEqualTo(keys);
+  }
+
+  @Test
+  void fullFormerSourceRejoinsAndAppliesItsLostWrites() {
+    var sites = new TakeoverScript("");
+    sites.cutSites("a");
+    sites.writeKeys("a", "lost=1");
+    sites.deployment.hosts.get("a-1").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    sites.promoteIsolatedSite("b");
+    sites.writeRandomValues("b", List.of("new"), 1000);
+
+    sites.healLinks("b");
+
+    assertThat(sites.listLostKeys("a")).containsExactly("lost");
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, false).appliedCount()).isEqualTo(1);
+    assertThat(sites.readKeys("b", "lost")).containsExactly("1");
   }
 
   @Test

@@ -117,7 +117,7 @@ public interface LocalNode {
 
   boolean isDiskFull();
 
-  /** Returns the free space above {@code storage.min_free_bytes}, or -1 if the disk is full. */
+  /** Returns the free space above {@code storage.min_free_bytes}, which is negative if the disk is full. */
   long getSpareBytes();
 
   /** Returns why this node cannot apply writes, or null if it can. Never blocks. */

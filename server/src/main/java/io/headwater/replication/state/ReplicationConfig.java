@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param catchUp how a backlog that the queue still holds is sent
  * @param heapShareBytes the partition's share of a pool of the node's heap. It bounds each table
  *     that a session keeps for its lifetime.
+ * @param sinkDiskFull whether the partition must not grow as a sink
  */
 public record ReplicationConfig(
     String siteName,
@@ -22,11 +23,12 @@ public record ReplicationConfig(
     Duration fullsyncInterval,
     CatchUp catchUp,
     long heapShareBytes,
-    SynchronousKeys synchronousKeys) {
+    SynchronousKeys synchronousKeys,
+    boolean sinkDiskFull) {
   /**
    * Returns these settings with bounds of at most {@code queueBytes} and {@code tombstoneBytes}.
    */
-  public ReplicationConfig withBoundsBelow(long queueBytes, long tombstoneBytes) {
+  public ReplicationConfig withDiskLimits(long queueBytes, long tombstoneBytes, boolean sinkFull) {
     return new ReplicationConfig(
         siteName,
         Math.min(queueMaxBytes, queueBytes),
@@ -34,6 +36,7 @@ public record ReplicationConfig(
         fullsyncInterval,
         catchUp,
         heapShareBytes,
-        synchronousKeys);
+        synchronousKeys,
+        sinkFull);
   }
 }
