@@ -135,8 +135,7 @@ final class DiskBudget {
         majorityBytes < 0,
         configuredBounds.withDiskLimits(
             queues.computeBound(descendingBytes.getLast()),
-            tombstones.computeBound(
-                Math.max(minFreeBytes / 2, requiredDiskBytes)),
+            tombstones.computeBound(Math.max(minFreeBytes / 2, requiredDiskBytes)),
             // A former source that is full needs some space to rejoin and to apply its lost writes.
             requiredDiskBytes < -minFreeBytes / 2));
   }

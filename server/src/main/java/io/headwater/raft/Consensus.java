@@ -7,9 +7,9 @@ public interface Consensus {
   /**
    * Starts the local replica of {@code groupId}, which is not negative.
    *
-   * @param initialMembership the membership when the site was created, the same on all nodes; a
-   *     later one in the log overrides it. A replica that joins an existing group must pass one
-   *     without voters, or empty replicas on all the initial voters could form a second group.
+   * @param initialMembership a committed membership, which one in the log overrides. A replica that
+   *     joins an existing group must not be a voter in it, or empty replicas on all its voters
+   *     could form a second group.
    * @param appliedPosition the position of {@code machine}; {@link LogPosition#START} if it is
    *     empty
    */

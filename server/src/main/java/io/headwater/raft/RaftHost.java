@@ -182,8 +182,8 @@ public final class RaftHost implements Consensus {
   }
 
   /**
-   * Returns the free space of the log's disk, measured twice a second, or -1 while the log waits for
-   * space. Does not block.
+   * Returns the free space of the log's disk, measured twice a second, or -1 while the log waits
+   * for space. Does not block.
    */
   public long getFreeBytes() {
     return context.log.isBlockedByFullDisk() ? -1 : context.freeBytes;

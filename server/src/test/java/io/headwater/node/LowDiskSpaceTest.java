@@ -1,6 +1,5 @@
 package io.headwater.node;
 
-import io.headwater.replication.state.WriteSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
@@ -11,6 +10,7 @@ import io.headwater.command.ReplyWriter;
 import io.headwater.keyspace.Failure;
 import io.headwater.raft.RaftConfig;
 import io.headwater.record.Records;
+import io.headwater.replication.state.WriteSelection;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

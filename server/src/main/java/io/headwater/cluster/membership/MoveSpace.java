@@ -1,12 +1,12 @@
 package io.headwater.cluster.membership;
 
-import io.headwater.wal.LogConfig;
 import io.headwater.cluster.leadership.LeaderDirectory;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Member;
 import io.headwater.cluster.model.Move;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.model.SiteStatus;
+import io.headwater.wal.LogConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -117,7 +117,10 @@ public interface LocalNode {
 
   boolean isDiskFull();
 
-  /** Returns the free space above {@code storage.min_free_bytes}, which is negative if the disk is full. */
+  /**
+   * Returns the free space above {@code storage.min_free_bytes}, which is negative if the disk is
+   * full.
+   */
   long getSpareBytes();
 
   /** Returns why this node cannot apply writes, or null if it can. Never blocks. */

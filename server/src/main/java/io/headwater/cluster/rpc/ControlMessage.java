@@ -89,8 +89,8 @@ public sealed interface ControlMessage {
    *
    * @param assignments from the metadata leader, the partitions whose preferred leader is not their
    *     first replica, with that leader
-   * @param spareBytes the sender's free space above its reserve, negative if its disk is full. It is
-   *     omitted if it is {@link #UNKNOWN_SPARE_BYTES}, as before {@code cluster_version} 2.
+   * @param spareBytes the sender's free space above its reserve, negative if its disk is full. It
+   *     is omitted if it is {@link #UNKNOWN_SPARE_BYTES}, as before {@code cluster_version} 2.
    */
   record Heartbeat(
       Announcement announcement,

@@ -1,7 +1,5 @@
 package io.headwater.storage.rocks;
 
-import java.util.Objects;
-import java.util.Map;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
@@ -14,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;

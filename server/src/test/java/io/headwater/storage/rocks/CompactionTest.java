@@ -1,15 +1,15 @@
 package io.headwater.storage.rocks;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.headwater.storage.Exporter;
 import static io.headwater.storage.rocks.TestStores.createKey;
 import static io.headwater.storage.rocks.TestStores.waitForFlush;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.headwater.record.Version;
 import io.headwater.storage.EngineNodeStore;
+import io.headwater.storage.Exporter;
 import io.headwater.storage.Family;
 import io.headwater.storage.NodeStore;
 import io.headwater.storage.PartitionSnapshot;
