@@ -5,6 +5,7 @@ import io.headwater.config.Address;
 import io.headwater.config.NodeConfig;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.runtime.DescriptorBudget;
+import io.headwater.runtime.Futures;
 import io.headwater.security.NodeSecurity;
 import io.headwater.transport.NettyConnectionLimiter;
 import io.headwater.transport.NettyListeners;
@@ -219,10 +220,10 @@ public final class AdminServer implements AutoCloseable {
       context.pipeline().remove(ReadTimeoutHandler.class);
       runningRequestCount++;
       boolean reusable = HttpUtil.isKeepAlive(request) && AdminApi.isTransferStep(request.uri());
-      var _ =
+      Futures.endChain(
           handleRequest(request, bodyFilter)
               .thenAcceptAsync(
-                  response -> sendResponse(context, response, reusable), context.executor());
+                  response -> sendResponse(context, response, reusable), context.executor()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.headwater.backup;
 import io.headwater.partition.Replica;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.Futures;
 import io.headwater.storage.Exporter;
 import io.headwater.storage.Importer;
 import java.io.IOException;
@@ -123,7 +124,7 @@ final class CopySession {
     try {
       return snapshot.get(SNAPSHOT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (TimeoutException e) {
-      var _ = snapshot.thenAccept(late -> late.exporter().close());
+      Futures.endChain(snapshot.thenAccept(late -> late.exporter().close()));
       throw new IllegalStateException(
           "its store did not flush within %d s".formatted(SNAPSHOT_TIMEOUT.toSeconds()), e);
     }

@@ -29,6 +29,7 @@ import io.headwater.frontend.session.Session;
 import io.headwater.frontend.transaction.TransactionState;
 import io.headwater.frontend.transaction.Watches;
 import io.headwater.keyspace.Topology;
+import io.headwater.runtime.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol state of one connection. It turns each request into a reply or a task. */
@@ -247,7 +248,7 @@ final class ClientSession implements Session, ConnectionHandler, TaskRouter.List
               .runAlone(
                   request,
                   () -> {
-                    var _ =
+                    Futures.endChain(
                         handler
                             .prepareQuery(this, arguments)
                             .thenRunAsync(
@@ -255,7 +256,7 @@ final class ClientSession implements Session, ConnectionHandler, TaskRouter.List
                                   evaluateQuery(handler, arguments, request);
                                   finishRequest(request);
                                 },
-                                connection.getScheduler());
+                                connection.getScheduler()));
                   });
       case QueryHandler handler ->
           server.keylessScriptRunner.runQuery(

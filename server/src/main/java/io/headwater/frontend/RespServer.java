@@ -3,6 +3,7 @@ package io.headwater.frontend;
 import io.headwater.command.PartitionScan;
 import io.headwater.config.ClientLimits;
 import io.headwater.forwarding.CrossSiteService;
+import io.headwater.frontend.connection.AdmissionControl;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.frontend.connection.ClientMetrics.Counter;
 import io.headwater.frontend.connection.ConnectionContext;
@@ -190,6 +191,9 @@ public final class RespServer implements AutoCloseable {
     var context =
         new ConnectionContext(
             dispatcher, node.clock(), node.limits(), node.metrics(), readAheadBytes);
+    dispatcher.scheduleRepeatedly(
+        AdmissionControl.ADJUSTMENT_PERIOD,
+        () -> context.admissionControl().adjustLimit(node.metrics().getWorkerQueueingDelay()));
     return channel ->
         new SocketConnection(
             channel, context, connection -> new ClientSession(state, dispatcher, connection));

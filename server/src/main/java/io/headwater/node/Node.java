@@ -9,6 +9,7 @@ import io.headwater.frontend.RespServer;
 import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.DescriptorBudget;
+import io.headwater.runtime.Futures;
 import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.SystemClock;
 import io.headwater.security.NodeSecurity;
@@ -102,7 +103,7 @@ public final class Node implements AutoCloseable {
     stopSteps.push(adminServer::close);
     warmUp = new WarmUp(config, security, metrics);
     started.setWarmingUp(!config.node().warmUp().isZero());
-    var _ = warmUp.getResult().whenComplete((_, _) -> started.setWarmingUp(false));
+    Futures.endChain(warmUp.getResult().whenComplete((_, _) -> started.setWarmingUp(false)));
     stopSteps.push(() -> awaitStep(warmUp.stopWarmUp()));
     adminServer.serveApi(
         started.getOperations(),

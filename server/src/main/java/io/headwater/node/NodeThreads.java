@@ -32,6 +32,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,7 @@ final class NodeThreads implements AutoCloseable {
     NativeHeapTrimmer.startTrimming(
         createScheduler("background-trim"), config.node().memoryBytes());
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
+    ResourceMonitor stallResources = ResourceMonitor.createMonitor(config.node().dataDirectory());
     backgroundExecutor =
         new ThrottledBackgroundExecutor(
             // They mostly wait for the disk or a CPU, and the rate limit bounds their work.
@@ -113,16 +115,26 @@ final class NodeThreads implements AutoCloseable {
                 Math.min(config.storage().backgroundMinBytesPerSecond(), maxRate),
                 maxRate,
                 Limits.TARGET_READ_LATENCY),
-            () -> pollForegroundLatencyNanos(metrics),
+            () -> pollForegroundLatencyNanos(metrics, stallResources::sampleSaturation),
             ResourceMonitor.createMonitor(config.node().dataDirectory())::sampleSaturation,
             fatalErrorHandler);
   }
 
-  static long pollForegroundLatencyNanos(ClientMetrics metrics) {
-    return TimeUnit.MICROSECONDS.toNanos(
+  /**
+   * A period without replies is as slow as its stall, if the CPUs or the disk are {@code
+   * saturated}. Otherwise the requests may be waiting for background work, such as a replica's
+   * transfer.
+   */
+  static long pollForegroundLatencyNanos(ClientMetrics metrics, BooleanSupplier saturated) {
+    long latencyMicros =
         Math.max(
             metrics.getReadLatencies().pollP99Micros(),
-            metrics.getWriteLatencies().pollP99Micros() / WRITE_LATENCY_DIVISOR));
+            metrics.getWriteLatencies().pollP99Micros() / WRITE_LATENCY_DIVISOR);
+    if (latencyMicros > 0) {
+      return TimeUnit.MICROSECONDS.toNanos(latencyMicros);
+    }
+    long stallNanos = metrics.getStallNanos();
+    return stallNanos > 0 && saturated.getAsBoolean() ? stallNanos : 0;
   }
 
   /** Call this only in a process that runs nothing but one node. */
@@ -229,6 +241,7 @@ final class NodeThreads implements AutoCloseable {
                       cpuMonitor.sampleProcessCpuCount() / cores,
                       machine.sampleCpuLoad(),
                       cpuMonitor.sampleMaxThreadUtilization());
+              metrics.setWorkerQueueingDelay(partitionWorkers.getQueueingDelay());
               long writeCount = metrics.getCount(Counter.WRITES);
               applyBatchFactor(factor, lastWriteCount.getAndSet(writeCount) != writeCount);
               long readP99Micros = metrics.getReadLatencies().getRecentP99Micros();

@@ -28,6 +28,7 @@ import io.headwater.raft.StateMachine;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import io.headwater.runtime.Futures;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
@@ -571,7 +572,7 @@ public final class Replica implements ReadPipeline.Host {
     @Override
     public void installChunk(byte[] chunk, Runnable callback) {
       int chunkInstallNumber = installNumber;
-      var _ =
+      Futures.endChain(
           store
               .importChunk(chunk)
               .whenComplete(
@@ -581,7 +582,7 @@ public final class Replica implements ReadPipeline.Host {
                     } else {
                       scheduler.execute(() -> abortInstall(chunkInstallNumber, failure));
                     }
-                  });
+                  }));
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotOffer;
 import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.StateMachine.SnapshotReader;
+import io.headwater.runtime.Futures;
 import io.headwater.wal.LogEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,7 +63,7 @@ final class SnapshotSender {
     context.outgoingSnapshots.addSender(this);
     replica.machine.runOnMachine(
         machine -> {
-          var _ =
+          Futures.endChain(
               machine
                   .openSnapshot()
                   .whenComplete(
@@ -70,7 +71,7 @@ final class SnapshotSender {
                           context.scheduler.execute(
                               failure == null
                                   ? () -> handleOpened(opened)
-                                  : () -> handleReadFailure(failure)));
+                                  : () -> handleReadFailure(failure))));
         });
   }
 

@@ -107,6 +107,12 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     batchIntervalNanos = interval.toNanos();
   }
 
+  /** Returns for how long the next scheduler has waited for a worker. */
+  public synchronized Duration getQueueingDelay() {
+    TaskQueue oldest = readyQueues.peek();
+    return Duration.ofNanos(oldest == null ? 0 : clock.getNanoTime() - oldest.waitStartNanos);
+  }
+
   @Override
   public void onPoll(boolean precedesBatch) {
     Worker worker;

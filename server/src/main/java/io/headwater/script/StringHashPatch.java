@@ -1,8 +1,14 @@
 package io.headwater.script;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the Lua library hash every byte of a string. {@code luaS_newlstr} reads at most 32, so
@@ -76,15 +82,39 @@ record StringHashPatch(int offset, int originalChecksum, String listing) {
       f9ffff17        ;        b bytes
       """;
 
+  private static final Pattern CRC_FEATURE =
+      Pattern.compile("^(flags|Features)\\s*:.*\\b(sse4_2|crc32)\\b", Pattern.MULTILINE);
+
   private static final Map<String, StringHashPatch> PATCHES_BY_FILE_NAME =
       Map.of(
           "liblua5164.so", new StringHashPatch(0x11ab0, 0xd9d8603b, X86_64_LISTING),
           "liblua51arm64.so", new StringHashPatch(0x10a10, 0xd880d485, AARCH64_LISTING));
 
+  /** Returns whether {@code cpuInfo}, from {@code /proc/cpuinfo}, lists the CRC-32C instruction. */
+  static boolean listsCrcInstruction(String cpuInfo) {
+    return CRC_FEATURE.matcher(cpuInfo).find();
+  }
+
+  /** Without {@code /proc}, the instruction is far more likely than its absence. */
+  private static boolean hasCrcInstruction() {
+    try {
+      return listsCrcInstruction(
+          Files.readString(Path.of("/proc/cpuinfo"), StandardCharsets.ISO_8859_1));
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   /** Changes {@code contents}, unless {@code fileName} is a library for macOS, which is signed. */
   static void applyPatch(String fileName, byte[] contents) {
     StringHashPatch patch = PATCHES_BY_FILE_NAME.get(fileName);
     if (patch == null) {
+      return;
+    }
+    if (!hasCrcInstruction()) {
+      LoggerFactory.getLogger(StringHashPatch.class)
+          .warn(
+              "the processor lacks CRC-32C instructions; scripts with many long strings are slow");
       return;
     }
     byte[] code = HexFormat.of().parseHex(patch.listing.replaceAll(";.*|\\s", ""));

@@ -82,7 +82,11 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   private volatile long pollPeriodNanos;
   private volatile long lastPollNanos = System.nanoTime();
 
-  /** The share of one CPU that this loop's own thread has recently used while it polled. */
+  /**
+   * The share of one CPU that this loop's own thread has recently used while it polled, or the
+   * share of the time in which it could not sleep between polls, if that is higher. CPU time omits
+   * what other threads and the hypervisor take.
+   */
   private volatile double utilization;
 
   private @Nullable Runnable batchTask;
@@ -91,6 +95,10 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   private boolean flushDeferred;
   private long sampleStartNanos = lastPollNanos;
   private long sampleStartCpuNanos;
+  private long lateNanos;
+
+  /** Whether the thread has only polled since {@link #lastPollNanos}. */
+  private boolean pollsContinuous;
 
   NettyPollingEventLoop(
       @Nullable IoEventLoopGroup group, Executor executor, IoHandlerFactory factory) {
@@ -208,6 +216,7 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   }
 
   private void stopPolling() {
+    pollsContinuous = false;
     consecutiveBatchCount = 0;
     if (pollingSteadily) {
       synchronized (attachedLoops) {
@@ -263,11 +272,18 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time runs this loop.
   private void sleepUntil(long deadlineNanos) {
-    LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    long sleepNanos = deadlineNanos - System.nanoTime();
+    LockSupport.parkNanos(sleepNanos);
     long nowNanos = System.nanoTime();
+    if (sleepNanos <= 0 && pollsContinuous) {
+      lateNanos += nowNanos - lastPollNanos;
+    }
+    pollsContinuous = true;
     if (nowNanos - sampleStartNanos >= UTILIZATION_SAMPLE_NANOS) {
       long cpuNanos = THREADS.getCurrentThreadCpuTime();
-      double sample = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
+      long busyNanos = Math.max(cpuNanos - sampleStartCpuNanos, lateNanos);
+      double sample = (double) busyNanos / (nowNanos - sampleStartNanos);
+      lateNanos = 0;
       utilization += (sample - utilization) / 4;
       sampleStartNanos = nowNanos;
       sampleStartCpuNanos = cpuNanos;

@@ -13,6 +13,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,31 @@ class AdmissionControlTest {
     assertThat(second.hasRoom()).isFalse();
     first.chargeBytes(1 - AdmissionControl.MAX_UNFINISHED_BYTES);
     assertThat(second.hasRoom()).isTrue();
+  }
+
+  @Test
+  void limitFollowsTheThroughputOnlyWhilePartitionsWaitForWorkers() {
+    var control = new AdmissionControl();
+    AdmissionControl.Share share = control.createShare();
+    long periodBytes = 1 << 20;
+    Consumer<Duration> runPeriods =
+        queueingDelay -> {
+          for (int period = 0; period < 20; period++) {
+            share.chargeBytes(periodBytes);
+            share.chargeBytes(-periodBytes);
+            control.adjustLimit(queueingDelay);
+          }
+        };
+
+    runPeriods.accept(Duration.ofSeconds(1));
+    share.chargeBytes(periodBytes - 1);
+    assertThat(share.hasRoom()).isTrue();
+    share.chargeBytes(1);
+    assertThat(share.hasRoom()).isFalse();
+
+    runPeriods.accept(Duration.ZERO);
+    share.chargeBytes(AdmissionControl.MAX_UNFINISHED_BYTES - periodBytes - 1);
+    assertThat(share.hasRoom()).isTrue();
   }
 
   @Test

@@ -230,6 +230,28 @@ class LimitsTest {
   }
 
   @Test
+  void timeInAQueueDoesNotCountAsAWaitForMemory() throws IOException {
+    startServer(
+        new ClientLimits(
+            10, 4 * MIB, 100, 50, 2 * MIB, 6 * MIB, TIMEOUT, Duration.ofHours(1), false, TIMEOUT));
+    client.callCommand("SETRANGE a " + 3 * MIB + " x");
+    WireClient other = server.connectClient();
+    other.sendBytes("*2\r\n$4\r\nECHO\r\n$4000000\r\n");
+    await().until(() -> server.metrics.getMemoryBytes() > 3 * MIB);
+    server.service.holding = true;
+    client.sendCommands("GET a");
+    MemoryService.Submission read = server.service.takeSubmission();
+    server.service.holding = false;
+    server.clockOffsetNanos.addAndGet(2 * TIMEOUT.toNanos());
+
+    server.service.completeSubmission(read);
+    await().until(() -> server.metrics.getCount(Counter.HELD_COMMANDS) > 0);
+    other.close();
+
+    assertThat(client.readReply().text().length()).isEqualTo(3 * MIB + 1);
+  }
+
+  @Test
   void countsMediumRequestsOfManyConnectionsTowardTheTotal() throws IOException {
     startServer(
         new ClientLimits(

@@ -305,6 +305,19 @@ class OverloadTest {
     assertThat(finishedSteps).containsExactly(0, 1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET a", "SET a 1"})
+  void unansweredCommandCountsAsAStallUntilItCompletes(String command) throws IOException {
+    WireClient client = server.connectClient();
+    MemoryService.Submission submission = holdCommand(client, command);
+
+    server.clockOffsetNanos.addAndGet(TIMEOUT.toNanos());
+    assertThat(server.metrics.getStallNanos()).isGreaterThanOrEqualTo(TIMEOUT.toNanos());
+
+    server.service.completeSubmission(submission);
+    await().until(() -> server.metrics.getStallNanos() == 0);
+  }
+
   @Test
   void writeThatMeetsAHandoverAfterALongQueueIsRepeated() throws IOException {
     try (var defaultServer = new TestServer()) {

@@ -26,8 +26,18 @@ class NodeThreadsTest {
     ClientMetrics metrics =
         SampledMetrics.createMetrics(Duration.ofMillis(readMillis), Duration.ofMillis(writeMillis));
 
-    assertThat(NodeThreads.pollForegroundLatencyNanos(metrics))
+    assertThat(NodeThreads.pollForegroundLatencyNanos(metrics, () -> true))
         .isCloseTo(Duration.ofMillis(expectedMillis).toNanos(), withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1000000000", "false, 0"})
+  void stallOnSaturatedResourcesCountsAsLatency(boolean saturated, long expectedNanos) {
+    var metrics = new ClientMetrics();
+    metrics.addStallMeter(() -> Duration.ofSeconds(1).toNanos());
+
+    assertThat(NodeThreads.pollForegroundLatencyNanos(metrics, () -> saturated))
+        .isEqualTo(expectedNanos);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.headwater.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.headwater.runtime.PollListener;
 import io.headwater.runtime.Scheduler;
@@ -10,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +62,22 @@ class NettyPollingEventLoopTest {
     waitUntilClientRunsOn("client", 4 * INTERVAL.toNanos());
 
     waitUntilClientRunsOn("primary", 0);
+  }
+
+  /** A sleeping task stands for one that waits for the CPU: neither adds CPU time. */
+  @Test
+  void clientLoopLeavesAPrimaryLoopWhosePollsAreLateWithoutCpuTime() throws Exception {
+    startBatches();
+    waitUntilClientRunsOn("primary", 0);
+    Callable<String> starvedTask =
+        () -> {
+          Thread.sleep(INTERVAL.multipliedBy(10));
+          return Thread.currentThread().getName();
+        };
+
+    await()
+        .pollInterval(Duration.ofNanos(1))
+        .until(() -> client.submit(starvedTask).get().startsWith("client"));
   }
 
   @Test

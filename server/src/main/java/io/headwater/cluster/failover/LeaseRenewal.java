@@ -8,6 +8,7 @@ import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.record.Epochs;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.state.WriteLease;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -103,7 +104,7 @@ final class LeaseRenewal {
   private void requestRenewal() {
     Watermark requestTime = Watermark.readClock(context.control().clock());
     lastRequestNanos = requestTime.nanos();
-    var _ =
+    Futures.endChain(
         context
             .calls()
             .callLeaders(RENEW_LEASE, "", List.of(0), Duration.ofMillis(leaseMillis))
@@ -113,7 +114,7 @@ final class LeaseRenewal {
                   if (grant.durationMillis > 0) {
                     lease.recordGrant(grant.epoch, requestTime, grant.durationMillis);
                   }
-                });
+                }));
   }
 
   private CompletableFuture<Grant> joinNextRound() {
@@ -129,7 +130,10 @@ final class LeaseRenewal {
     if (round != null && context.control().hasPassed(nextRoundNanos)) {
       nextRound = null;
       nextRoundNanos = context.control().computeDeadline(RETRY_INTERVAL);
-      var _ = runRound().exceptionally(_ -> Grant.NONE).thenAccept(round::complete);
+      Futures.endChain(
+          runRound()
+              .exceptionally(Futures.returnOnFailure(Grant.NONE))
+              .thenAccept(round::complete));
     }
   }
 

@@ -8,6 +8,7 @@ import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteEntry;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.config.Addresses;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -61,7 +62,7 @@ public final class MetadataReconciler {
       return;
     }
     updating = true;
-    var _ =
+    Futures.endChain(
         client
             .updateDocument(this::computeDocument)
             .whenComplete(
@@ -72,7 +73,7 @@ public final class MetadataReconciler {
                         "metadata update failed and will be retried: {}",
                         OperationException.unwrapFailure(failure).getMessage());
                   }
-                });
+                }));
   }
 
   private SiteMetadata computeDocument(SiteMetadata current) {

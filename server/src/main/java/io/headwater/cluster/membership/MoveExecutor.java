@@ -15,6 +15,7 @@ import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.record.Epochs;
 import io.headwater.replication.migration.ReplicationStateReader;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -126,11 +127,11 @@ public final class MoveExecutor {
             });
     if (!unreadTerms.isEmpty() && !reading) {
       reading = true;
-      var _ =
+      Futures.endChain(
           client
               .readDocument()
               .thenRun(() -> readTerms.putAll(unreadTerms))
-              .whenComplete((_, _) -> reading = false);
+              .whenComplete((_, _) -> reading = false));
     }
   }
 
@@ -167,7 +168,7 @@ public final class MoveExecutor {
       return;
     }
     reporting = true;
-    var _ =
+    Futures.endChain(
         calls
             .callLeaders(
                 REPORT_COMPLETIONS,
@@ -178,7 +179,7 @@ public final class MoveExecutor {
                 _ -> {
                   reporting = false;
                   nextReportNanos = context.computeDeadline(REPORT_PERIOD);
-                });
+                }));
   }
 
   private void confirmCompletion(RaftGroup group, long term, Move move, Membership target) {

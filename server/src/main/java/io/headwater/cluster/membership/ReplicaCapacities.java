@@ -3,6 +3,7 @@ package io.headwater.cluster.membership;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.SiteLayout;
 import io.headwater.cluster.rpc.CallClient;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +58,7 @@ final class ReplicaCapacities {
     }
     nextQueryNanos.put(nodeId, context.computeDeadline(QUERY_PERIOD));
     long expiryNanos = context.computeDeadline(QUERY_PERIOD.multipliedBy(2));
-    var _ =
+    Futures.endChain(
         calls
             .callNodes(
                 MembershipOperations.GET_MAX_REPLICA_COUNT, "", List.of(nodeId), QUERY_PERIOD)
@@ -67,6 +68,6 @@ final class ReplicaCapacities {
                         .values()
                         .values()
                         .forEach(
-                            count -> capacities.put(nodeId, new Capacity(count, expiryNanos))));
+                            count -> capacities.put(nodeId, new Capacity(count, expiryNanos)))));
   }
 }

@@ -6,6 +6,7 @@ import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.LocalNode;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.runtime.Futures;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.NodeStore;
 import java.time.Duration;
@@ -106,7 +107,7 @@ public final class ReplicaReconciler {
     }
     if (!confirmed && !document.layout().isRemoved(context.getLocalNodeId())) {
       busy = true;
-      var _ =
+      Futures.endChain(
           client
               .readDocument()
               .whenComplete(
@@ -116,7 +117,7 @@ public final class ReplicaReconciler {
                     if (confirmed) {
                       reconcileReplicas();
                     }
-                  });
+                  }));
       return;
     }
     checkedRevision = document.revision();

@@ -26,6 +26,7 @@ import io.headwater.replication.fullsync.FullsyncResult;
 import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.replication.state.TakeoverStatus;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -497,7 +498,7 @@ public final class SiteOperations {
   }
 
   private static StartReport continueInBackground(String name, CompletableFuture<?> operation) {
-    var _ =
+    Futures.endChain(
         operation.whenComplete(
             (report, failure) -> {
               if (failure == null) {
@@ -506,7 +507,7 @@ public final class SiteOperations {
                 LOGGER.warn(
                     "{} failed: {}", name, OperationException.unwrapFailure(failure).getMessage());
               }
-            });
+            }));
     return new StartReport(true);
   }
 

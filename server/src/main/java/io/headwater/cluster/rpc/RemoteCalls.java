@@ -5,6 +5,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.Json;
 import io.headwater.cluster.model.LocalNode;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,7 +99,7 @@ public final class RemoteCalls {
     }
     CompletableFuture<?> running = handler.apply(reader.readSizedBytes());
     runningRequestIds.add(requestId);
-    var _ =
+    Futures.endChain(
         running
             .whenComplete((_, _) -> runningRequestIds.remove(requestId))
             .thenAccept(
@@ -110,7 +111,7 @@ public final class RemoteCalls {
                                 .beginMessage()
                                 .writeLong(requestId)
                                 .writeSizedBytes(Json.encodeValue(result))
-                                .toByteArray()));
+                                .toByteArray())));
   }
 
   public void handleReply(ByteReader reader) {

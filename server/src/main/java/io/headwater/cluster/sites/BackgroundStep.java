@@ -2,6 +2,7 @@ package io.headwater.cluster.sites;
 
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,11 +32,11 @@ public final class BackgroundStep {
       return;
     }
     running = true;
-    var _ =
+    Futures.endChain(
         CompletableFuture.completedFuture(step)
             .thenCompose(supplier -> supplier.get().thenApply(_ -> ""))
             .exceptionally(BackgroundStep::describeFailure)
-            .thenAccept(this::finishRun);
+            .thenAccept(this::finishRun));
   }
 
   private static String describeFailure(Throwable failure) {

@@ -17,6 +17,7 @@ import io.headwater.record.Epochs;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.WriteLease;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +89,8 @@ public final class StatusCollector {
         .scheduleRepeatedly(
             period,
             () -> {
-              var _ = getSiteStatus().thenAccept(status -> lagReports.sendReports(status, period));
+              Futures.endChain(
+                  getSiteStatus().thenAccept(status -> lagReports.sendReports(status, period)));
             });
   }
 

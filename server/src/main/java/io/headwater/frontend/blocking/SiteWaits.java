@@ -7,6 +7,7 @@ import io.headwater.forwarding.SiteConfirmationQuery;
 import io.headwater.forwarding.SiteConfirmationQuery.Answer;
 import io.headwater.record.Version;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.Futures;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
@@ -105,7 +106,7 @@ final class SiteWaits {
     private void queryLeaders() {
       long queryMillis =
           Math.clamp(getRemainingMillis(), 0, ConfirmationQuery.MAX_TIMEOUT.toMillis());
-      var _ =
+      Futures.endChain(
           crossSite
               .awaitSiteConfirmations(
                   new SiteConfirmationQuery(
@@ -113,8 +114,8 @@ final class SiteWaits {
                       condition.requiredCount,
                       queryMillis,
                       getElapsedMillis()))
-              .exceptionally(_ -> Map.of())
-              .thenAcceptAsync(this::receiveAnswers, scheduler);
+              .exceptionally(Futures.returnOnFailure(Map.of()))
+              .thenAcceptAsync(this::receiveAnswers, scheduler));
     }
 
     private void receiveAnswers(Map<Integer, Answer> answers) {

@@ -15,6 +15,7 @@ import io.headwater.frontend.dispatch.WrittenPositions;
 import io.headwater.frontend.dispatch.WrittenPositions.PartitionPosition;
 import io.headwater.frontend.session.ServerCommands;
 import io.headwater.frontend.session.Session;
+import io.headwater.runtime.Futures;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
@@ -118,7 +119,8 @@ public final class WaitCommand {
 
   private void joinSiteWait(long waitMillis) {
     siteWait = siteWaits.joinWait(new SiteWaits.Condition(requiredCount, waitMillis));
-    var _ = siteWait.getResult().thenRunAsync(this::checkProgress, connection.getScheduler());
+    Futures.endChain(
+        siteWait.getResult().thenRunAsync(this::checkProgress, connection.getScheduler()));
   }
 
   private void scheduleCheck() {
@@ -139,15 +141,15 @@ public final class WaitCommand {
     long queryMillis =
         Math.clamp(getRemainingMillis(), 0, ConfirmationQuery.MAX_TIMEOUT.toMillis());
     for (PartitionPosition written : sinksByPosition.keySet()) {
-      var _ =
+      Futures.endChain(
           node.crossSite()
               .awaitConfirmations(
                   written.partition(),
                   new ConfirmationQuery(written.position(), requiredCount, queryMillis))
-              .exceptionally(_ -> Confirmation.NONE)
+              .exceptionally(Futures.returnOnFailure(Confirmation.NONE))
               .thenAcceptAsync(
                   confirmation -> receiveConfirmation(written, confirmation),
-                  connection.getScheduler());
+                  connection.getScheduler()));
     }
   }
 

@@ -13,6 +13,7 @@ import io.headwater.frontend.session.Session;
 import io.headwater.frontend.topology.Routing;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Slots;
+import io.headwater.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -71,7 +72,7 @@ public final class SlotStatsCommand {
             .sorted(query.order())
             .limit(query.orderedByKeyCount() ? Slots.SLOT_COUNT : query.limit())
             .toList();
-    var _ =
+    Futures.endChain(
         countKeys(topology, rows)
             .whenCompleteAsync(
                 (keyCounts, failure) -> {
@@ -85,7 +86,7 @@ public final class SlotStatsCommand {
                         "TRYAGAIN A partition of this node has no leader or lacks its data");
                   }
                 },
-                session.getConnection().getScheduler());
+                session.getConnection().getScheduler()));
   }
 
   private Row createRow(int slot) {

@@ -4,9 +4,11 @@ import io.headwater.config.ClientLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
@@ -103,6 +105,8 @@ public final class ClientMetrics {
 
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger busyClosedConnectionCount = new AtomicInteger();
+  private final List<LongSupplier> stallMeters = new CopyOnWriteArrayList<>();
+  private volatile Duration workerQueueingDelay = Duration.ZERO;
   private final AtomicLong memoryBytes = new AtomicLong();
 
   /** The copies of published messages that no socket has accepted yet. */
@@ -130,6 +134,25 @@ public final class ClientMetrics {
   /** Returns the bytes charged against {@link ClientLimits#totalMemoryBytes}. */
   public long getMemoryBytes() {
     return memoryBytes.get();
+  }
+
+  public Duration getWorkerQueueingDelay() {
+    return workerQueueingDelay;
+  }
+
+  /** Sets how long partitions currently wait for a worker; see {@link AdmissionControl}. */
+  public void setWorkerQueueingDelay(Duration delay) {
+    workerQueueingDelay = delay;
+  }
+
+  /** Adds an event loop's part of {@link #getStallNanos}. {@code meter} must be thread-safe. */
+  public void addStallMeter(LongSupplier meter) {
+    stallMeters.add(meter);
+  }
+
+  /** Returns the longest time for which an event loop has had requests and completed none. */
+  public long getStallNanos() {
+    return stallMeters.stream().mapToLong(LongSupplier::getAsLong).max().orElse(0);
   }
 
   public SlotTraffic getSlotTraffic() {

@@ -54,6 +54,8 @@ public final class Dispatcher implements ConnectionLoop {
     this.scheduler = scheduler;
     this.node = node;
     stallDetector = new StallDetector(node.limits().holdTimeout());
+    node.metrics()
+        .addStallMeter(() -> stallDetector.getTotalStallNanos(node.clock().getNanoTime()));
     slotTraffic = node.metrics().getSlotTraffic().createRecorder();
     readLatencies = node.metrics().getReadLatencies().createRecorder();
     writeLatencies = node.metrics().getWriteLatencies().createRecorder();
@@ -121,10 +123,8 @@ public final class Dispatcher implements ConnectionLoop {
   }
 
   void addBatch(RequestBatch batch, boolean followerAllowed) {
-    if (batch.ordered) {
-      batch.awaited = true;
-      stallDetector.recordSubmission(batch.partition, turnNanos);
-    }
+    batch.awaited = true;
+    stallDetector.recordSubmission(batch, turnNanos);
     Int2ObjectOpenHashMap<List<RequestBatch>> readPath = followerAllowed ? followerReads : reads;
     (batch.ordered ? writes : readPath)
         .computeIfAbsent(batch.partition, _ -> new ArrayList<>())
@@ -135,7 +135,7 @@ public final class Dispatcher implements ConnectionLoop {
   void recordProgress(RequestBatch batch, long nowNanos) {
     if (batch.awaited) {
       batch.awaited = false;
-      stallDetector.recordCompletion(batch.partition, nowNanos);
+      stallDetector.recordCompletion(batch, nowNanos);
     }
   }
 

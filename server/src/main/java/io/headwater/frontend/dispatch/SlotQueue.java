@@ -54,6 +54,9 @@ final class SlotQueue {
   /** Since when the tasks lack an elected leader; null until one is refused for that reason. */
   private @Nullable Long leaderlessNanos;
 
+  /** When a task was first refused memory since the last one ran, or null. */
+  private @Nullable Long memoryRefusalNanos;
+
   SlotQueue(TaskRouter router, int slot) {
     this.router = router;
     connection = router.connection;
@@ -257,7 +260,16 @@ final class SlotQueue {
       return null;
     }
     if (essential) {
-      return holdUntilTimeout(routed, timeout, ClientErrors.MEMORY_ERROR);
+      // A task learns the size of its reply only in a run, for which it may have queued long.
+      long nowNanos = node.clock().getNanoTime();
+      if (memoryRefusalNanos == null) {
+        memoryRefusalNanos = nowNanos;
+      }
+      if (nowNanos - memoryRefusalNanos > timeout.toNanos()) {
+        return holdUntilTimeout(routed, timeout, ClientErrors.MEMORY_ERROR);
+      }
+      holdTask(routed);
+      return null;
     }
     if (routed.backpressureHandler != null) {
       routed.backpressureHandler.run();
@@ -342,6 +354,9 @@ final class SlotQueue {
 
   private void finishSuccessfulBatch(RequestBatch batch) {
     leaderlessNanos = null;
+    if (batch.executedCount > 0) {
+      memoryRefusalNanos = null;
+    }
     dispatcher.slotTraffic.recordExecution(slot, batch.executionNanos);
     for (int index = 0; index < batch.tasks.size(); index++) {
       RoutedTask routed = batch.tasks.get(index);

@@ -9,6 +9,7 @@ import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
+import io.headwater.runtime.Futures;
 import io.headwater.transport.PeerNetwork;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -118,7 +119,7 @@ public final class MessageBroker implements AutoCloseable {
       return;
     }
     Runnable endDelivery = publisher.getSequencer().beginDelivery(publication.countBytes());
-    var _ =
+    Futures.endChain(
         delivery.whenCompleteAsync(
             (receiverCount, failure) -> {
               if (failure == null) {
@@ -128,7 +129,7 @@ public final class MessageBroker implements AutoCloseable {
               }
               endDelivery.run();
             },
-            publisher.getScheduler());
+            publisher.getScheduler()));
   }
 
   private CompletableFuture<Integer> sendMessage(Publication publication) {
@@ -165,9 +166,9 @@ public final class MessageBroker implements AutoCloseable {
     receivedBytes.addAndGet(chargedBytes);
     deliveryExecutor.execute(
         () -> {
-          var _ =
+          Futures.endChain(
               deliverMessage(publication)
-                  .whenComplete((_, _) -> receivedBytes.addAndGet(-chargedBytes));
+                  .whenComplete((_, _) -> receivedBytes.addAndGet(-chargedBytes)));
         });
   }
 

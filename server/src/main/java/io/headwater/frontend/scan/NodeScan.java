@@ -25,6 +25,7 @@ import io.headwater.keyspace.QuarantinedKeyException;
 import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
+import io.headwater.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -337,7 +338,7 @@ public final class NodeScan {
 
   private void forwardPage(
       int partition, PartitionScan scan, Consumer<PartitionScan.Page> continuation) {
-    var _ =
+    Futures.endChain(
         forwarder
             .forwardScan(partition, scan)
             .whenCompleteAsync(
@@ -350,7 +351,7 @@ public final class NodeScan {
                     failRequest(partition);
                   }
                 },
-                connection.getScheduler());
+                connection.getScheduler()));
   }
 
   private void failRequest(int partition) {

@@ -5,6 +5,7 @@ import io.headwater.frontend.topology.Routing;
 import io.headwater.keyspace.Topology;
 import io.headwater.keyspace.Topology.Node;
 import io.headwater.keyspace.Topology.Partition;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -133,7 +134,7 @@ public final class ScanScope {
    */
   private void releaseIfEmpty(int partition, EndedTerm ended) {
     ended.probed = true;
-    var _ =
+    Futures.endChain(
         forwarder
             .forwardScan(partition, EMPTINESS_PROBE)
             .whenComplete(
@@ -143,7 +144,7 @@ public final class ScanScope {
                     ended.released |=
                         failure == null && page.keys().isEmpty() && page.nextCursor() == 0;
                   }
-                });
+                }));
   }
 
   private static boolean hasRemoteLeader(Topology topology, Partition partition) {

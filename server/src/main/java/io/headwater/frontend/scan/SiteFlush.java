@@ -10,6 +10,7 @@ import io.headwater.frontend.session.ServerCommands;
 import io.headwater.frontend.session.Session;
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ public final class SiteFlush {
 
   private void deletePage(int partition, long cursor, long firstAttemptNanos) {
     var scan = new PartitionScan(cursor, PAGE_KEY_COUNT, null, null, /* deletesKeys= */ true);
-    var _ =
+    Futures.endChain(
         forwarder
             .forwardScan(partition, scan)
             .whenCompleteAsync(
@@ -114,7 +115,7 @@ public final class SiteFlush {
                     finishPartition();
                   }
                 },
-                session.getConnection().getScheduler());
+                session.getConnection().getScheduler()));
   }
 
   private void finishPartition() {
