@@ -55,3 +55,4 @@
 | A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
 | A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
 | A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
+| A former source answers reads until its first contact after a pause of 2 to 5 s | Open. The read gate would have to follow `PauseDetector`, as the barrier does. The values are those of a lagging sink, or lost writes. |
