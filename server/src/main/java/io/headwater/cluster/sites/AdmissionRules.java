@@ -112,7 +112,8 @@ record AdmissionRules(
       return null;
     }
     for (long epoch : servedEpochs) {
-      if (isUnknownEpoch(epoch)) {
+      // A raise can interrupt an admission that has already accepted these disks.
+      if (member.incarnation() != learner.incarnation() && isUnknownEpoch(epoch)) {
         return createResetRequest(
             "its former disks have served epoch %s, which %s does not know. If another site is the source, connect the learner to that one instead"
                 .formatted(Epochs.formatEpoch(epoch), document.sourceSite()),

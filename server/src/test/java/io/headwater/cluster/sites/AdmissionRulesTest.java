@@ -43,6 +43,17 @@ final class AdmissionRulesTest {
   }
 
   @Test
+  void unknownServedEpochNeedsAResetUnlessTheAdmissionWasRecordedBeforeARaise() {
+    SiteMetadata recorded =
+        createRules(settled, Map.of("b", createVoter(settled))).recordProgress();
+    var raise = EpochRecord.create(Epochs.getHighestEpoch(2), "a", 1, /* forced= */ false);
+
+    assertThat(findRefusalAfterUnknownEpoch(settled.raiseEpoch(raise)).requiredCommand())
+        .isEqualTo(Command.SINK_RESET);
+    assertThat(findRefusalAfterUnknownEpoch(recorded.raiseEpoch(raise))).isNull();
+  }
+
+  @Test
   void memberWithAnotherPromiseConfirmsNothing() {
     SiteMetadata later =
         settled.promiseEpoch(EpochRecord.create(Epochs.getHighestEpoch(2), "b", 1, false));
@@ -129,6 +140,17 @@ final class AdmissionRulesTest {
         List.of(),
         /* caughtUp= */ true,
         reports);
+  }
+
+  private static WaitCause findRefusalAfterUnknownEpoch(SiteMetadata source) {
+    return new AdmissionRules(
+            source,
+            createReport("c", NEW_INCARNATION, /* voter= */ false, source),
+            0,
+            List.of(Epochs.getHighestEpoch(5)),
+            /* caughtUp= */ true,
+            Map.of("b", createVoter(source)))
+        .findRefusal();
   }
 
   private static SiteReport createVoter(SiteMetadata source) {

@@ -7,6 +7,7 @@ import io.headwater.cluster.model.WaitCause;
 import io.headwater.config.FailoverConfig;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A site is no member, voter or grantor of a lease before it has caught up. */
@@ -42,20 +43,27 @@ final class MemberCatchUpTest {
     sites.deployment.operator.endedCommands.enabled = true;
     sites.deployment.startNodes();
     sites.waitUntil(sites.deployment.history.writers::isActive);
-    sites.waitUntil(() -> sites.getStatus(sites.siteC).failover() == Mode.AUTOMATIC);
+    for (Site site : List.of(sites.siteB, sites.siteC)) {
+      sites.waitUntil(
+          () ->
+              sites.getStatus(site).voter() && sites.getStatus(site).failover() == Mode.AUTOMATIC);
+    }
     sites.siteA.nodes.forEach(SiteNode::losePower);
-    sites.waitUntil(() -> sites.getStatus(sites.siteB).acceptingWrites());
-    sites.removeSink(sites.siteB, sites.siteA, /* force= */ false);
-    sites.addSink(sites.siteB, siteD, /* force= */ false);
+    sites.waitUntil(() -> !sites.siteA.equals(sites.deployment.history.findNewestSource()));
+    Site source = sites.deployment.history.findNewestSource();
+    Site sink = source.equals(sites.siteB) ? sites.siteC : sites.siteB;
+    sites.waitUntil(() -> sites.getStatus(source).acceptingWrites());
+    sites.removeSink(source, sites.siteA, /* force= */ false);
+    sites.addSink(source, siteD, /* force= */ false);
     sites.runForSeconds(15);
-    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.writeKey(source, sites.getKey(0));
 
-    sites.splitSites(sites.siteA, sites.siteC);
-    sites.wipeSite(sites.siteC);
+    sites.splitSites(sites.siteA, sink);
+    sites.wipeSite(sink);
     sites.siteA.nodes.forEach(SiteNode::startProcess);
     sites.runForSeconds(30);
 
-    assertThat(sites.tryWrite(sites.siteB, sites.getKey(0))).isTrue();
+    assertThat(sites.tryWrite(source, sites.getKey(0))).isTrue();
     assertThat(sites.tryWrite(sites.siteA, sites.getKey(0))).isFalse();
   }
 
