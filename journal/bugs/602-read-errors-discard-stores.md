@@ -11,6 +11,7 @@
   - A checkpoint that could not read a row wrote the row without its patch, which destroyed an intact record. It now fails and is repeated, and its flush waits.
   - Damage that a scrub or an export found stopped the replica even if it was the only one. It now serves its other keys until a peer can replace it.
   - A migration set an unreadable store of an earlier format aside, where nothing could reopen it. A read error now ends that start, and the next one continues.
+    An empty file, `store/migrating`, shows a resumed migration that a database with an unreadable manifest may be an old one.
 - **Test.** `UnreadableStoreTest`, `Format2MigrationTest.readErrorStopsTheMigrationUntilTheFilesAreReadable`, `RocksEngineTest.reopensTheFilesThatItSetAsideOnceTheyAreReadable`,
   `WriteBufferTest.readErrorDelaysACheckpointAndItsFlushWithoutLosingThePatch`
 - **Cost.** If the last replica has a corrupt record, each read of it stops the partition for 5 s; before, it stopped until a restart.

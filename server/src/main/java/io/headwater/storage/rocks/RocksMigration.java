@@ -66,6 +66,11 @@ final class RocksMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksMigration.class);
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
 
+  /**
+   * An empty file that exists during a migration, when an unreadable database may be an old one.
+   */
+  private static final String MARKER_NAME = "migrating";
+
   /** Precedes the name of a restored copy while a new copy is written under that name. */
   private static final String REPLACED_PREFIX = "replaced-";
 
@@ -127,11 +132,13 @@ final class RocksMigration {
 
   /** Returns once no old database remains. Only {@link #readHeader} may have opened a partition. */
   void migrateStore() {
-    if (!databases.isEmpty() || !host.areEarlierReleasesExcluded()) {
+    Path marker = directory.resolve(MARKER_NAME);
+    if (!databases.isEmpty() || !host.areEarlierReleasesExcluded() || Files.exists(marker)) {
       unreadableManifests.forEach((path, error) -> provider.requireReplaceableDamage(error, path));
     }
     if (databases.isEmpty() && !format1.hasFiles()) {
       host.excludeEarlierReleases();
+      RocksFiles.runOnDirectory(directory, () -> Files.deleteIfExists(marker));
       return;
     }
     int concurrency = computeConcurrency();
@@ -160,10 +167,15 @@ final class RocksMigration {
           provider.requireOtherReplicas(damage);
         }
       }
+      if (Files.notExists(marker)) {
+        RocksFiles.runOnDirectory(directory, () -> Files.createFile(marker));
+      }
+      RocksFiles.runOnDirectory(directory, () -> DurableFiles.syncDirectory(directory));
       host.excludeEarlierReleases();
       progress.beginPass(false);
       visitDatabases(concurrency, old -> migrateDatabase(old, executor, progress));
       format1.migrateStore(format1Progress);
+      RocksFiles.runOnDirectory(directory, () -> Files.deleteIfExists(marker));
     }
     LOGGER.info(
         "migrated the store in {} to format {} in {} s",

@@ -259,15 +259,47 @@ class Format2MigrationTest {
     assertThat(listSubdirectories(directory, 1)).containsExactly(RocksDirectory.DAMAGED_NAME);
   }
 
-  @Test
-  void readErrorStopsTheMigrationUntilTheFilesAreReadable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readErrorStopsTheMigrationUntilTheFilesAreReadable(boolean resumed) throws Exception {
     PartitionModel model = writeDatabase(0, "1");
+    var host =
+        new MigrationHost() {
+          boolean excluded;
+
+          @Override
+          public int getMetadataGroupId() {
+            return 1;
+          }
+
+          @Override
+          public boolean isReplicated(byte[] metadataHeader) {
+            return true;
+          }
+
+          @Override
+          public void excludeEarlierReleases() {
+            excluded = true;
+            throw new IllegalStateException("interrupted");
+          }
+
+          @Override
+          public boolean areEarlierReleasesExcluded() {
+            return excluded;
+          }
+        };
+    if (resumed) {
+      assertThatThrownBy(
+              () -> RocksEngineProvider.openStore(TestStores.createConfig(directory, true), host))
+          .hasMessage("interrupted");
+    }
     Path currentFile = directory.resolve("0/1/CURRENT");
     byte[] content = Files.readAllBytes(currentFile);
     Files.delete(currentFile);
     // Reading an unmapped address yields EIO.
     Files.createSymbolicLink(currentFile, Path.of("/proc/self/mem"));
-    assertThatThrownBy(() -> openStore(directory, new RecordingHost(true)))
+    assertThatThrownBy(
+            () -> RocksEngineProvider.openStore(TestStores.createConfig(directory, true), host))
         .hasMessageContaining("continues at the next start");
 
     Files.delete(currentFile);
