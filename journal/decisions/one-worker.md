@@ -13,10 +13,24 @@ With spare CPUs, read rounds were 0.25 ms apart. That is why a sink that only re
 | Part | Chosen | Rejected |
 |---|---|---|
 | Partition threads | `WorkerPool`: a serial queue per partition. One worker runs a batch, and another joins when a queue has waited for half an interval. The loop's polls supervise this, so it needs no timer. | Evaluating on the loop: a cache miss would block it. A timer thread for the queues cost 1.2 µs per write; the loop runs their timers now. |
-| Client loops | They *attach* to the consensus thread while both together use under 60% of a CPU, and leave at 75%. Connections never move. | Utilization by elapsed time: on a busy host, waits for a CPU detached the loops, which cost 25 µs per write more. It is CPU time now. |
+| Client loops | They *attach* to the consensus thread while both together use under 60% of a CPU, and leave at 75%. Connections never move. | Utilization by elapsed time: on a busy host, waits for a CPU detached the loops, which cost 25 µs per write more. It is CPU time now, unless [polls are late](#a-starved-consensus-thread). |
 | Timers | A write waits once, for the workers' batch. Its proposal leaves at the next poll. Read rounds are 1 ms apart unless they exceed 16 requests. | Waking the loop for each peer message: about 10 wakeups per ms instead of 3, on paper. |
 | Commit notices | Under load, the next append, read reply or tick carries the index. | |
 | Followers | They apply every 100 ms or 48 KB, after the leaders' batch, and first load the index slots, entries and leaves of all keys. | |
+
+## A starved consensus thread
+
+CPU time alone never reaches 75% on a thread that loses a quarter of its CPU ([bug 641](../bugs/641-signals-and-futures.md)). `LoopUtilization` therefore also counts the polls after which the thread could not sleep.
+The real loops ran 1,000 client tasks per second for 6 s, in three alternating pairs on a busy host:
+
+| Client tasks; consensus CPU | Signal | Tasks on the consensus thread | Longest delay, ms |
+|---|---|--:|---|
+| 65% of a CPU; shared with a busy thread | CPU time | 100% | 1,642, 1,519, 1,506, and growing |
+| | With late polls | 12% | 287, 304, 272 |
+| 10% of a CPU; not pinned | CPU time | 100% | 7, 9, 13 |
+| | With late polls | 100% | 11, 10, 8 |
+
+The CPU time per write of a whole site was not measured again.
 
 ## Each step
 

@@ -43,9 +43,8 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   /** A loop attaches if its utilization and that of the primary loop add up to less than this. */
   private static final double ATTACH_UTILIZATION = 0.6;
 
-  private static final double DETACH_UTILIZATION = 0.75;
+  static final double DETACH_UTILIZATION = 0.75;
 
-  private static final long UTILIZATION_SAMPLE_NANOS = 25_000_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private static final IoHandlerContext NON_BLOCKING =
@@ -82,20 +81,13 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   private volatile long pollPeriodNanos;
   private volatile long lastPollNanos = System.nanoTime();
 
-  /**
-   * The share of one CPU that this loop's own thread has recently used while it polled, or the
-   * share of the time in which it could not sleep between polls, if that is higher. CPU time omits
-   * what other threads and the hypervisor take.
-   */
-  private volatile double utilization;
+  private final LoopUtilization utilization =
+      new LoopUtilization(lastPollNanos, THREADS::getCurrentThreadCpuTime);
 
   private @Nullable Runnable batchTask;
   private long remainingPollCount;
   private int consecutiveBatchCount;
   private boolean flushDeferred;
-  private long sampleStartNanos = lastPollNanos;
-  private long sampleStartCpuNanos;
-  private long lateNanos;
 
   /** Whether the thread has only polled since {@link #lastPollNanos}. */
   private boolean pollsContinuous;
@@ -201,11 +193,11 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
       loop.runAttached(/* readsSockets= */ false);
       if (loop.isShuttingDown()) {
         detachLoop(loop);
-      } else if (utilization > DETACH_UTILIZATION) {
+      } else if (utilization.getShare() > DETACH_UTILIZATION) {
         // Each loop then measures its share before it attaches again, or before the next one
         // leaves.
-        loop.utilization = 1;
-        utilization = ATTACH_UTILIZATION;
+        loop.utilization.setShare(1);
+        utilization.setShare(ATTACH_UTILIZATION);
         detachLoop(loop);
       }
     }
@@ -231,7 +223,8 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
   }
 
   private void followPrimaryLoop(NettyPollingEventLoop primary) {
-    if (utilization + primary.utilization < ATTACH_UTILIZATION && primary.tryAttachLoop(this)) {
+    if (utilization.getShare() + primary.utilization.getShare() < ATTACH_UTILIZATION
+        && primary.tryAttachLoop(this)) {
       detachment.acquireUninterruptibly();
       lastPollNanos = System.nanoTime();
     } else {
@@ -270,24 +263,13 @@ final class NettyPollingEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time runs this loop.
   private void sleepUntil(long deadlineNanos) {
     long sleepNanos = deadlineNanos - System.nanoTime();
     LockSupport.parkNanos(sleepNanos);
     long nowNanos = System.nanoTime();
-    if (sleepNanos <= 0 && pollsContinuous) {
-      lateNanos += nowNanos - lastPollNanos;
-    }
+    boolean late = sleepNanos <= 0 && pollsContinuous;
+    utilization.recordPoll(nowNanos, late ? nowNanos - lastPollNanos : 0);
     pollsContinuous = true;
-    if (nowNanos - sampleStartNanos >= UTILIZATION_SAMPLE_NANOS) {
-      long cpuNanos = THREADS.getCurrentThreadCpuTime();
-      long busyNanos = Math.max(cpuNanos - sampleStartCpuNanos, lateNanos);
-      double sample = (double) busyNanos / (nowNanos - sampleStartNanos);
-      lateNanos = 0;
-      utilization += (sample - utilization) / 4;
-      sampleStartNanos = nowNanos;
-      sampleStartCpuNanos = cpuNanos;
-    }
     lastPollNanos = nowNanos;
   }
 }
