@@ -37,6 +37,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Mass expiry, tombstone purges and large operations](decisions/background-writes.md)
 - [Commands on large values](decisions/large-values.md)
 - [Applying every accepted write within any node's heap](decisions/heap-bounds.md)
+- [One budget for disk space](decisions/disk-budget.md)
 
 ### Replication within a site
 
@@ -71,6 +72,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Pinned threads, and the stalls that remained](decisions/cpu-assignment.md)
 - [Cold start: a warm-up on scratch sites](decisions/cold-start.md)
 - [Overload by clients](decisions/client-overload.md)
+- [Admission by queueing time](decisions/admission-by-queueing-time.md)
 
 ### Clients
 
@@ -127,6 +129,8 @@ Entries with one of these marks concern a design that has been deleted:
 - [Adoption evidence at a later source](decisions/adoption-evidence.md) *(adoption)*
 - [Whole transactions across consecutive takeovers](decisions/consecutive-takeovers.md) *(adoption)*
 - [The availability checker and the wait for offers](decisions/availability-after-promotion.md) *(adoption)*
+- [When a site counts](decisions/counting-sites.md)
+- [Two limits of lost writes that stay](decisions/lost-write-limits.md)
 
 ### Operations
 
@@ -495,6 +499,71 @@ Entries with one of these marks concern a design that has been deleted:
 - [521: `import` copied only part of a half-migrated slot](bugs/521-import-of-migrating-slot.md)
 - [522: `SCAN` paged through tombstones](bugs/522-scan-of-tombstones.md)
 - [523: `local up` failed with "it became ready after the timeout"](bugs/523-local-up-gives-up.md)
+- [600: a re-added sink became a member before it had caught up](bugs/600-member-before-catch-up.md)
+- [601: a negative key count disabled the guards of `create` and `sink reset`](bugs/601-negative-key-count.md)
+- [602: a transient read error retired intact stores](bugs/602-read-errors-discard-stores.md)
+- [603: a chunk of a large list made the import's origin evict all keys](bugs/603-import-evicts-through-list-chunk.md)
+- [604: `import` stored a collection that never existed](bugs/604-import-mixes-states.md)
+- [605: lexicographic ranges ignored members with higher scores](bugs/605-lex-range-with-mixed-scores.md)
+- [606: `lost-writes apply` repeated half of a transaction](bugs/606-apply-repeats-half-of-a-transaction.md)
+- [607: `lost-writes apply --overwrite` also repeated an earlier incident](bugs/607-overwrite-repeats-earlier-incident.md)
+- [608: `lost-writes apply` dropped a conflicting increment](bugs/608-apply-drops-equal-increment.md)
+- [609: expiry was listed as a lost write, and `--overwrite` did not say what it replaces](bugs/609-expiry-listed-as-lost-write.md)
+- [610: an emptied sink renewed a removed source's lease](bugs/610-learner-grants-lease.md)
+- [611: a removed source refilled an emptied sink with older values](bugs/611-admission-below-served-epoch.md)
+- [612: a second promotion undid a read of a synchronous key](bugs/612-read-of-unconfirmed-fork.md)
+- [613: the recipes destroyed items, and accepted a logged-out token](bugs/613-recipes-lose-items.md)
+- [614: `pending_writes` was 200 times too low for pipelined writes](bugs/614-pending-writes-omit-merged-writes.md)
+- [615: a backup of a source without a lease claimed writes that it lacked](bugs/615-backup-without-lease.md)
+- [616: the store migration filled a disk that had the documented space](bugs/616-migration-fills-disk.md)
+- [620: simultaneous reads of a large hash exhausted the heap](bugs/620-finished-reads-stay-reachable.md)
+- [621: reads of closed connections stayed queued without a bound](bugs/621-abandoned-reads.md)
+- [622 and 623: a sink outage stopped the source's writes, and they stayed refused](bugs/622-sink-outage-fills-disk.md)
+- [624: a leader with free space filled its followers' disks](bugs/624-leader-fills-followers.md)
+- [625: a sink filled its reserve, and then applied no delete](bugs/625-full-sink.md)
+- [626: a compaction that did not fit failed in a loop](bugs/626-compaction-fills-disk.md)
+- [627: a full disk refused writes that shrink a paged collection](bugs/627-full-disk-refuses-shrinking.md)
+- [628: overload alone caused thousands of elections](bugs/628-overload-causes-elections.md)
+- [629: a busy source reported partitions without a leader](bugs/629-busy-leader-reported-missing.md)
+- [630: planned leader moves failed queued writes](bugs/630-planned-move-fails-writes.md)
+- [631: a slow node kept its leaders](bugs/631-slow-node-keeps-leaders.md)
+- [632: the pages of replaced collections accumulated, and stopped expiry](bugs/632-replaced-pages-accumulate.md)
+- [633: one long write delayed costly writes of all other slots](bugs/633-one-write-permit.md)
+- [634: a replay stalled after a restart of the source's node](bugs/634-replay-waits-for-empty-pool.md)
+- [635: one sink node without links blocked every failover](bugs/635-coordinator-without-links.md)
+- [636: automatic failover chose a sink with a full disk](bugs/636-failover-to-full-disk.md)
+- [637: a source that was lost just after its creation was never replaced](bugs/637-failover-after-creation.md)
+- [638: read errors blocked a partition or a refill, and other disk errors halted a node at once](bugs/638-failing-disk.md)
+- [639: a moved partition that lost all replicas could not be created again](bugs/639-moved-partition-lost.md)
+- [640: `/readyz` passed during a refill](bugs/640-readyz-during-refill.md)
+- [641: signals that fell under overload, and exceptions that futures discarded](bugs/641-signals-and-futures.md)
+- [660: one command's refusal failed others](bugs/660-refusal-fails-other-commands.md)
+- [661: a source without a lease refused reads that met an expired key](bugs/661-read-without-lease.md)
+- [690: a move erased the only copies of a partition whose disks were unmounted](bugs/690-move-of-empty-group.md)
+- [691: one zone held half of the metadata voters](bugs/691-metadata-voters-of-one-zone.md)
+- [692: an emptied node never found its site after all nodes of its file had left](bugs/692-emptied-added-node.md)
+- [693: after a backward clock step, each leader change waited for the sinks](bugs/693-clock-step-repeats-barrier.md)
+- [694: a zone that is lost during a move stops a partition (open)](bugs/694-zone-loss-during-move.md)
+- [700: a source on disks from during a reset never refilled its sink](bugs/700-reset-on-older-disks.md)
+- [701: the loss window ignored a silent member](bugs/701-window-ignores-silent-member.md)
+- [702: `lost-writes list` was refused just after a heal](bugs/702-list-before-first-connection.md)
+- [703: a site on older disks served old values although its markers had survived](bugs/703-older-disks-beside-markers.md)
+- [710: a purged lost delete of a key that the new source had changed was not listed](bugs/710-purged-delete-not-listed.md)
+- [711: a failed `lost-writes apply --overwrite` could replace a later write](bugs/711-late-overwrite.md)
+- [712: a drill's backup replaced the real sinks' data without `--force`](bugs/712-restore-of-a-drill.md)
+- [713: expiry fell behind pipelined writes without a bound](bugs/713-expiry-behind-pipelined-writes.md)
+- [720: the repair of a dead node filled all other disks](bugs/720-repair-fills-disks.md)
+- [721: a node with an unreadable log did not start on a full disk, or after a second error](bugs/721-second-unreadable-log.md)
+- [722: five seconds of a full disk made `lost-writes apply` refuse everything](bugs/722-full-disk-purges-few-tombstones.md)
+- [723: a former source with a full disk never rejoined](bugs/723-full-former-source.md)
+- [730: a moderate delay moved all leaders of a node with a cold-cache cost](bugs/730-moderate-delay-empties-node.md)
+- [740: `import` completed a collection whose chunks the target had lost](bugs/740-import-through-failover.md)
+- [741: `WAIT` confirmed a write that its site had rolled back](bugs/741-wait-after-rollback.md)
+- [742: `KEYS` and `SCAN` omitted the keys of a node that an idle client did not know](bugs/742-keys-with-old-topology.md)
+- [743: a transaction continued after one command had exceeded a limit](bugs/743-limit-error-in-transaction.md)
+- [744: `import` missed a failover of a standalone origin](bugs/744-import-ignores-role.md)
+- [745: `WAIT` at a cut-off former source confirmed a write that changed no byte](bugs/745-wait-for-unchanged-write.md)
+- [746: `WAIT` counted a sink that refused the written key](bugs/746-wait-counts-quarantined-sink.md)
 - [A node's start could delete its log archive](bugs/archive-deleted-at-start.md)
 - [An added node assumed that its replicas had other copies](bugs/assumed-replication-factor.md)
 - [`backup list` listed nothing if one manifest was damaged](bugs/backup-list-damaged-manifest.md)
