@@ -22,6 +22,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import io.headwater.runtime.Futures;
 
 /**
  * Runs the procedures that {@link CallClient}s request. A repeated request does not start a running
@@ -115,13 +116,12 @@ public final class CallServer {
       if (registration != null && registration.effect() == Procedure.Effect.CANCELLABLE_MUTATION) {
         execution.cancellableResults.add(running);
       }
-      var _ =
-          running
+      Futures.endChain(running
               .thenApply(result -> new Outcome(target, Code.DONE, Json.encodeValue(result)))
               .exceptionally(failure -> describeFailure(target, failure))
               .thenAccept(
                   outcome ->
-                      context.scheduler().execute(() -> finishTarget(key, execution, outcome)));
+                      context.scheduler().execute(() -> finishTarget(key, execution, outcome))));
     }
     if (needsLease) {
       new ControlMessage.Lease(request.callId(), leases.issueToken())
@@ -166,6 +166,10 @@ public final class CallServer {
 
   private static Outcome describeFailure(int target, Throwable failure) {
     Throwable cause = OperationException.unwrapFailure(failure);
+    // Procedures refuse a request with this type, and its message explains the refusal.
+    if (!(cause instanceof IllegalStateException)) {
+      Futures.logIfUnexpected(cause);
+    }
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof RequestRefusedException refusal && refusal.isRetryable()) {
       return new Outcome(target, Code.RETRY, message.getBytes(UTF_8));
