@@ -84,6 +84,10 @@ class CatchUpProgressTest {
     deployment.crashNode("a-1");
     deployment.startNode("a-1");
     deployment.simulator.runFor(Duration.ofSeconds(15));
+    // No replay is reported until the new leaders' sessions have passed the full link.
+    for (String node : List.of("a-2", "b-1")) {
+      deployment.waitForStatus(node, status -> getProgress(status).replayProgress() != null);
+    }
 
     double peerProgress = getReplayProgress(deployment.getStatus("a-2"));
     assertThat(peerProgress).isBetween(0.3, 0.9);

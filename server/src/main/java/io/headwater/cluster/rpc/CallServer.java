@@ -11,6 +11,7 @@ import io.headwater.cluster.rpc.ControlMessage.Request;
 import io.headwater.cluster.rpc.ControlMessage.Response;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.state.RequestRefusedException;
+import io.headwater.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import io.headwater.runtime.Futures;
 
 /**
  * Runs the procedures that {@link CallClient}s request. A repeated request does not start a running
@@ -116,7 +116,8 @@ public final class CallServer {
       if (registration != null && registration.effect() == Procedure.Effect.CANCELLABLE_MUTATION) {
         execution.cancellableResults.add(running);
       }
-      Futures.endChain(running
+      Futures.endChain(
+          running
               .thenApply(result -> new Outcome(target, Code.DONE, Json.encodeValue(result)))
               .exceptionally(failure -> describeFailure(target, failure))
               .thenAccept(
