@@ -136,8 +136,7 @@ final class DiskBudget {
         configuredBounds.withDiskLimits(
             queues.computeBound(descendingBytes.getLast()),
             tombstones.computeBound(Math.max(minFreeBytes / 2, requiredDiskBytes)),
-            // A former source that is full needs some space to rejoin and to apply its lost writes.
-            requiredDiskBytes < -minFreeBytes / 2));
+            Math.clamp(1 + (double) requiredDiskBytes / Math.max(1, minFreeBytes), 0, 1)));
   }
 
   /** The sizes of the queues, or of the tombstones, of this node's replicas. */

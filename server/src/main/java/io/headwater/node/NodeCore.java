@@ -372,7 +372,7 @@ public final class NodeCore implements KeyValueService {
         settings.catchUp(),
         config.node().getHeapBytes() / HEAP_BUDGET_DIVISOR / maxReplicasPerNode,
         settings.synchronousKeys(),
-        /* sinkDiskFull= */ false);
+        /* freeReserveShare= */ 1);
   }
 
   private SiteStatus.Link describeLink(String remoteSite) {

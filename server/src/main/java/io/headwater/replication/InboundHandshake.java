@@ -20,6 +20,7 @@ import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.GroupState;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.ReplicationState;
+import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.GroupRepairs;
 import io.headwater.replication.takeover.LossWindows;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The sink's side of a session until its stream starts: Open and Start. */
 final class InboundHandshake {
+  /** With a lower free share of its disk reserve, a sink stops growing. */
+  private static final double MIN_RESERVE_SHARE = 0.5;
+
+  private static final double MIN_REJOIN_RESERVE_SHARE = 1.0 / 16;
+
   private final LeaderContext context;
   private final SinkRole role;
   private final SessionChannel channel;
@@ -102,8 +108,20 @@ final class InboundHandshake {
   }
 
   private boolean isDiskFull() {
-    return context.getConfig().sinkDiskFull()
+    double freeShare = context.getConfig().freeReserveShare();
+    return freeShare < MIN_RESERVE_SHARE
+        && (freeShare < MIN_REJOIN_RESERVE_SHARE || !isRejoining())
         && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5;
+  }
+
+  /** Returns whether this partition needs a stream to serve, or to list or apply lost writes. */
+  private boolean isRejoining() {
+    return (!state.learner
+            && (context.getAppliedState().role() == PartitionRole.REJOINING
+                || state.hasDivergence()))
+        || state.incidents.export != null
+        || state.incidents.countWrites(UnresolvedWrite.Kind.LOST) > 0
+        || state.incidents.countWrites(UnresolvedWrite.Kind.CONFLICT) > 0;
   }
 
   /**

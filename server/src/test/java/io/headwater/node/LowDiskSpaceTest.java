@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose free space is near or below {@code storage.min_free_bytes}. */
 class LowDiskSpaceTest {
@@ -117,12 +119,13 @@ class LowDiskSpaceTest {
     assertThat(sites.listPublishedKeys("b", keys)).isEqualTo(keys);
   }
 
-  @Test
-  void fullFormerSourceRejoinsAndAppliesItsLostWrites() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.9, 0.1})
+  void fullFormerSourceRejoinsAndAppliesItsLostWrites(double freeReserveShare) {
     var sites = new TakeoverScript("");
     sites.cutSites("a");
     sites.writeKeys("a", "lost=1");
-    sites.deployment.hosts.get("a-1").disk.setFreeBytes(MIN_FREE_BYTES - 1);
+    sites.deployment.hosts.get("a-1").disk.setFreeBytes((long) (freeReserveShare * MIN_FREE_BYTES));
     sites.promoteIsolatedSite("b");
     sites.writeRandomValues("b", List.of("new"), 1000);
 

@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param catchUp how a backlog that the queue still holds is sent
  * @param heapShareBytes the partition's share of a pool of the node's heap. It bounds each table
  *     that a session keeps for its lifetime.
- * @param sinkDiskFull whether the partition must not grow as a sink
+ * @param freeReserveShare the share of {@code storage.min_free_bytes} that is free, from 0 to 1
  */
 public record ReplicationConfig(
     String siteName,
@@ -24,11 +24,12 @@ public record ReplicationConfig(
     CatchUp catchUp,
     long heapShareBytes,
     SynchronousKeys synchronousKeys,
-    boolean sinkDiskFull) {
+    double freeReserveShare) {
   /**
    * Returns these settings with bounds of at most {@code queueBytes} and {@code tombstoneBytes}.
    */
-  public ReplicationConfig withDiskLimits(long queueBytes, long tombstoneBytes, boolean sinkFull) {
+  public ReplicationConfig withDiskLimits(
+      long queueBytes, long tombstoneBytes, double reserveShare) {
     return new ReplicationConfig(
         siteName,
         Math.min(queueMaxBytes, queueBytes),
@@ -37,6 +38,6 @@ public record ReplicationConfig(
         catchUp,
         heapShareBytes,
         synchronousKeys,
-        sinkFull);
+        reserveShare);
   }
 }
