@@ -213,7 +213,9 @@ public record PromotionReport(
       SiteMetadata document, Collection<ReplicationStatus> partitionStatuses) {
     return includeSilentMembers(
         document,
-        document.epochs().unansweredSites(),
+        document.epochs().unansweredSites().stream()
+            .filter(site -> !isReturnedSource(site.name(), partitionStatuses))
+            .toList(),
         site -> {
           long confirmedMillis =
               partitionStatuses.stream()
@@ -231,8 +233,8 @@ public record PromotionReport(
 
   /**
    * Returns this report with a loss window that stays open for each of {@code unanswered} that is
-   * still a member with the same disks, and has no window of its own. It may have been promoted by
-   * force since its last contact, so the window starts no later than that.
+   * still a member with the same disks, and has no open window of its own. It may have been
+   * promoted by force since its last contact, so the window starts no later than that.
    *
    * @param contactMillis returns the time of a site's last contact, or 0 if it is unknown
    */
@@ -247,13 +249,11 @@ public record PromotionReport(
                       && current.state() == SiteMember.State.MEMBER
                       && current.incarnation() == site.incarnation();
                 })
-            // The previous source has a window unless it has answered without a loss.
-            .filter(site -> !site.name().equals(previousSource))
             .filter(
                 site ->
                     windows.stream()
                         .noneMatch(
-                            window -> !window.inherited() && window.source().equals(site.name())))
+                            window -> !window.closed() && window.source().equals(site.name())))
             .toList();
     if (silentSites.isEmpty()) {
       return this;
@@ -298,6 +298,21 @@ public record PromotionReport(
   /** Returns whether no later contact with another site can change this report. */
   public boolean isFinal() {
     return !revocable && (lossless || lossWindow.sourceFenced());
+  }
+
+  /** Returns whether {@code site} is a former source whose handshakes have told all its epochs. */
+  private boolean isReturnedSource(String site, Collection<ReplicationStatus> partitionStatuses) {
+    return (site.equals(previousSource)
+            || windows.stream()
+                .anyMatch(window -> !window.inherited() && window.source().equals(site)))
+        && partitionStatuses.stream()
+            .allMatch(
+                status ->
+                    status.sinks().stream()
+                        .anyMatch(
+                            sink ->
+                                sink.name().equals(site)
+                                    && sink.progress().repairedFraction() > 0));
   }
 
   /** Returns the removed sites of {@code promotions} by name, each with its earliest start. */

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,25 @@ class PromotionReportTest {
     assertThat(report.windows().getFirst().inherited()).isFalse();
     assertThat(report.lossWindow().start()).isEqualTo(Instant.ofEpochMilli(100));
     assertThat(report.lossWindow().end()).isEqualTo(Instant.ofEpochMilli(500));
+  }
+
+  /** It may have been promoted by force after the epoch that it has closed. */
+  @Test
+  void closedWindowOfASilentMemberDoesNotMakeTheLossWindowFinal() {
+    SiteMetadata document = TestDocuments.createSource(List.of("a", "b", "c"), 1);
+    var closed =
+        new ReplicationStatus.LossWindow(
+            1, "b", 200, 300, /* closed= */ true, /* inherited= */ false);
+    PromotionReport report =
+        PromotionReport.createForecast(
+            2, List.of("b"), null, new TreeMap<>(Map.of(0, createPromotion(200, closed))));
+    assertThat(report.lossWindow().sourceFenced()).isTrue();
+
+    PromotionReport covered =
+        report.includeSilentMembers(
+            document, List.of(document.membership().findSite("b")), _ -> 250);
+
+    assertThat(covered.lossWindow().sourceFenced()).isFalse();
   }
 
   private static ReplicationStatus.Promotion createPromotion(
