@@ -25,8 +25,8 @@ import io.headwater.storage.migration.MigrationHost;
 import io.headwater.storage.migration.MigrationProgress;
 import io.headwater.storage.rocks.RocksMigration.Step;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -504,13 +504,23 @@ class Format2MigrationTest {
   }
 
   private Path copyStore(Path target) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(directory.relativize(path)));
+    RocksFiles.runOnDirectory(directory, () -> copyTree(directory, target));
+    return target;
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try {
+      Files.copy(source, target);
+    } catch (NoSuchFileException exception) {
+      // The open database that is being written deletes its obsolete files in the background.
+      if (!source.getParent().endsWith("copy")) {
+        throw exception;
       }
-      return target;
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+    }
+    if (Files.isDirectory(source)) {
+      for (String name : RocksFiles.listNames(source)) {
+        copyTree(source.resolve(name), target.resolve(name));
+      }
     }
   }
 
