@@ -297,6 +297,8 @@ class QuarantineTest {
     deployment.cutSite("c");
     deployment.crashNode("a-1");
     deployment.hosts.put("a-1", olderDisks);
+    // The snapshot includes the marker directory, which would otherwise reveal it.
+    deployment.siteMarkers.get("a-1").getServedIncarnations().discardPositions();
     deployment.startNode("a-1");
     sites.runForSeconds(20);
     if (startsMarker) {

@@ -400,7 +400,11 @@ final class AutomaticFailoverTest {
 
   @Test
   void sinkWithAFullDiskIsTheLastChoice() {
-    startSites(1, 3);
+    // Under load, a full sink would also lag.
+    startSitesUntilAdmission();
+    sites.waitUntilStreaming();
+    waitForMode(sites.siteB, Mode.AUTOMATIC);
+    waitForMode(sites.siteC, Mode.AUTOMATIC);
     sites.siteB.nodes.getFirst().disk.setFreeBytes(1);
     sites.runForSeconds(3);
 
@@ -409,7 +413,7 @@ final class AutomaticFailoverTest {
         .contains("site-b-0 has a full disk");
     sites.siteA.nodes.forEach(SiteNode::losePower);
 
-    sites.waitUntil(() -> sites.siteC.lastWriteNanos >= 0);
+    sites.waitUntil(() -> isAcceptingWrites(sites.siteC));
   }
 
   @Test
@@ -424,8 +428,12 @@ final class AutomaticFailoverTest {
 
   @Test
   void sinkExplainsThatItsSourceWasLostBeforeItHadActivatedTheMode() {
-    startSitesUntilAdmission();
-    sites.waitUntil(() -> sites.siteB.document.voterState().voter());
+    createAutomaticSites();
+    // The mode needs a lease, so it cannot precede the admission of site B.
+    sites.isolateSite(sites.siteC);
+    sites.deployment.startNodes();
+    sites.waitUntil(
+        () -> sites.siteB.document != null && sites.siteB.document.voterState().voter());
 
     sites.siteA.nodes.forEach(SiteNode::losePower);
     sites.runForSeconds(20);
@@ -434,11 +442,16 @@ final class AutomaticFailoverTest {
         .contains("has not activated automatic failover");
   }
 
-  private void startSitesUntilAdmission() {
+  private void createAutomaticSites() {
     sites = new ScriptedSites(1, RunParameters.createDefault(1, 2, 12));
     sites.deployment.sites.forEach(site -> site.failover = AUTOMATIC);
+  }
+
+  private void startSitesUntilAdmission() {
+    createAutomaticSites();
     sites.deployment.startNodes();
-    sites.waitUntil(() -> sites.deployment.history.hasData(sites.siteB));
+    sites.waitUntil(
+        () -> sites.deployment.sites.stream().allMatch(sites.deployment.history::hasData));
   }
 
   private void startSites(int nodeCount, int siteCount) {
