@@ -184,6 +184,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Running the sites on separate machines](measurements/separate-machines.md)
 - [Review of the tests that 0.4.0 changed or deleted](measurements/test-review-0.4.0.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [Independent tests of release 0.4.0 and of its first fixes](measurements/independent-tests-after-0.4.0.md)
 
 ## Bugs
 
