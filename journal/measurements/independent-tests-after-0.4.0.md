@@ -13,6 +13,23 @@ Six independent models tested real processes, each for 30 to 50 minutes, on one 
 
 Most finds again came from reading the code. The corrections that followed the last three tests have had no independent test.
 
+## Review of changed tests and proofs
+
+An independent model read every changed test, and the proofs that no fix is possible.
+
+| Subject | Verdict |
+|---|---|
+| `CatchUpProgressTest` | Eased: progress had to appear within 15 s. The wait is now bounded at 25 s, which is still weaker, and the slower start is unexplained. |
+| `NoSilentLoss` | Stricter overall, but it takes a client's `DEL` within the clock offset of an expiry for that expiry. |
+| `UnreadableLogTest.repeatedSuspensionsLoseNothing` | It avoids the open case of [bug 721](../bugs/721-second-unreadable-log.md), which has no expected failure. |
+| `sinkWithAFullDiskIsTheLastChoice` | Its acknowledged write is restored. It runs without load. |
+| Bugs 208 and 741 | The proofs hold. |
+| Writes of 0.1.0 and 0.2.0 | A fix is left: keep those groups listed until the operator asks for them. |
+| A removed, unfenced source | The proof holds for `start`, but `source_fenced` could stay false. |
+| Bug 701 | A fix is left: when the silent member is admitted with new disks, keep `start`, and close the window then. |
+| Bug 703 | Holds if the markers went back too. A sink could publish only through its synced marker, which would cover the last seconds. |
+| Bug 742 | A trade-off, not a proof: omissions can be avoided at the price of more duplicates. |
+
 ## Not explained
 
 - A sink's tombstones exceeded a bound of 16 KiB by up to 12 times, nine times in four runs.

@@ -85,9 +85,12 @@ class CatchUpProgressTest {
     deployment.startNode("a-1");
     deployment.simulator.runFor(Duration.ofSeconds(15));
     // No replay is reported until the new leaders' sessions have passed the full link.
+    long waitStartNanos = deployment.simulator.getNanoTime();
     for (String node : List.of("a-2", "b-1")) {
       deployment.waitForStatus(node, status -> getProgress(status).replayProgress() != null);
     }
+    assertThat(Duration.ofNanos(deployment.simulator.getNanoTime() - waitStartNanos))
+        .isLessThan(Duration.ofSeconds(10));
 
     double peerProgress = getReplayProgress(deployment.getStatus("a-2"));
     assertThat(peerProgress).isBetween(0.3, 0.9);

@@ -414,6 +414,8 @@ final class AutomaticFailoverTest {
     sites.siteA.nodes.forEach(SiteNode::losePower);
 
     sites.waitUntil(() -> isAcceptingWrites(sites.siteC));
+    int writeId = sites.writeKey(sites.siteC, sites.getKey(0));
+    assertThat(sites.readKey(sites.siteC, sites.getKey(0))).isEqualTo(writeId);
   }
 
   @Test
