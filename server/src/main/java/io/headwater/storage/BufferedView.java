@@ -26,6 +26,16 @@ record BufferedView(BufferedChanges changes, EngineView stored) implements Engin
   }
 
   @Override
+  public @Nullable BaseRecord getBaseRecord(byte[] rowKey) {
+    KeyChange change = changes.findChange(RowKeys.decodeKey(rowKey));
+    if (change == null || change.needsStoredValue(Family.RECORDS)) {
+      return stored.getBaseRecord(rowKey);
+    }
+    byte[] value = change.mergeValue(Family.RECORDS, rowKey, null);
+    return value == null ? null : new BaseRecord(value, null);
+  }
+
+  @Override
   public Cursor openCursor(Family family, byte[] startKey, byte[] endKey) {
     return switch (family) {
       case STATE -> changes.stateRows().openCursor(stored, startKey, endKey);

@@ -26,6 +26,12 @@ public interface EngineView {
 
   byte @Nullable [] getValue(Family family, byte[] key);
 
+  /** Like {@link #getValue} in {@link Family#RECORDS}. */
+  default @Nullable BaseRecord getBaseRecord(byte[] key) {
+    byte[] value = getValue(Family.RECORDS, key);
+    return value == null ? null : new BaseRecord(value, null);
+  }
+
   /**
    * Opens a cursor over the keys from {@code startKey}, inclusive, to {@code endKey}, exclusive.
    * The rows that it reads are not cached.

@@ -30,8 +30,10 @@ final class KeyRows {
    * The result of a read.
    *
    * @param patch null unless this read has verified it against the base and the hash
+   * @param baseFrame see {@link BaseRecord#frame}
    */
-  private record LoadedState(KeyState state, @Nullable BasePatch patch) {}
+  private record LoadedState(
+      KeyState state, @Nullable BasePatch patch, byte @Nullable [] baseFrame) {}
 
   private final WriteBuffer buffer;
   private final RecordCache cache;
@@ -194,7 +196,15 @@ final class KeyRows {
     }
     byte[] record = loaded == null ? null : loaded.state.record();
     if (loaded != null && record != null && loaded.patch != null) {
-      getShard(key).putRecord(owner, key, loaded.state.metadata(), record, loaded.patch, unchanged);
+      getShard(key)
+          .putRecord(
+              owner,
+              key,
+              loaded.state.metadata(),
+              record,
+              loaded.patch,
+              loaded.baseFrame,
+              unchanged);
     } else if (absenceCached && record == null) {
       getShard(key).putAbsence(owner, key, unchanged);
     }
@@ -212,7 +222,7 @@ final class KeyRows {
     KeyMetadata bufferedMetadata = entry == null ? null : entry.readMetadata();
     KeyState cachedState = bufferedMetadata == null ? null : findLargeState(bufferedMetadata);
     if (cachedState != null) {
-      return new LoadedState(cachedState, null);
+      return new LoadedState(cachedState, null, null);
     }
     byte[] rowKey = RowKeys.encodeKey(key);
     byte[] value = view.getValue(Family.METADATA, rowKey);
@@ -228,13 +238,13 @@ final class KeyRows {
               : findCachedState(key, metadata);
     }
     if (cachedState != null) {
-      return new LoadedState(cachedState, null);
+      return new LoadedState(cachedState, null, null);
     }
     RequestBudget.getCurrent().reserveBytes(metadata.recordBytes());
-    byte[] base = MetadataRow.hasRecordRow(metadata) ? view.getValue(Family.RECORDS, rowKey) : null;
-    KeyState state = row.assembleState(key, base);
+    BaseRecord base = MetadataRow.hasRecordRow(metadata) ? view.getBaseRecord(rowKey) : null;
+    KeyState state = row.assembleState(key, base == null ? null : base.value());
     cacheIfLarge(metadata, state.record());
-    return new LoadedState(state, row.getBasePatch());
+    return new LoadedState(state, row.getBasePatch(), base == null ? null : base.frame());
   }
 
   private @Nullable KeyState findLargeState(KeyMetadata metadata) {

@@ -118,6 +118,8 @@ public final class CacheShard {
   /**
    * Stores a loaded record with its {@code metadata} and {@code patch}, if {@code condition} holds
    * under this shard's lock. A large record itself is omitted.
+   *
+   * @param baseFrame if not null, a Zstandard frame of the base of {@code patch}
    */
   public void putRecord(
       int owner,
@@ -125,14 +127,16 @@ public final class CacheShard {
       KeyMetadata metadata,
       byte[] record,
       BasePatch patch,
+      byte @Nullable [] baseFrame,
       BooleanSupplier condition) {
-    storeRecord(owner, key, metadata, record, patch, /* update= */ false, condition);
+    storeRecord(owner, key, metadata, record, patch, baseFrame, /* update= */ false, condition);
   }
 
   /** Like {@link #putRecord}, for the result of a write. */
   public void updateRecord(
       int owner, Key key, KeyMetadata metadata, byte[] record, BasePatch patch) {
-    storeRecord(owner, key, metadata, record, patch, /* update= */ true, () -> true);
+    storeRecord(
+        owner, key, metadata, record, patch, /* baseFrame= */ null, /* update= */ true, () -> true);
   }
 
   /** Like {@link #putRecord}, but states that {@code key} has none. See {@link #isMissing}. */
@@ -161,6 +165,7 @@ public final class CacheShard {
       KeyMetadata metadata,
       byte[] record,
       BasePatch patch,
+      byte @Nullable [] baseFrame,
       boolean update,
       BooleanSupplier condition) {
     long indexKey = computeIndexKey(owner, key);
@@ -181,7 +186,7 @@ public final class CacheShard {
         flags |= COMPRESSED_FLAG;
         body = entries.copyPart(offset, Part.BODY);
       } else if (entries.isCrowded() && !entries.isHot(offset)) {
-        byte[] frame = compressWithoutLock(record, patch);
+        byte[] frame = baseFrame != null ? baseFrame : compressWithoutLock(record, patch);
         flags |= frame == null ? INCOMPRESSIBLE_FLAG : COMPRESSED_FLAG;
         body = frame == null ? record : frame;
       }

@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine.Snapshot;
 import io.headwater.storage.Family;
@@ -169,8 +170,18 @@ final class RocksDatabase implements Snapshot {
 
   @Override
   public byte @Nullable [] getValue(Family family, byte[] key) {
-    ReadOptions options = shouldFillCache(family) ? readOptions : uncachedReadOptions;
-    return this.<byte @Nullable []>callDatabase(() -> readValue(family, options, key));
+    return this.<byte @Nullable []>callDatabase(
+        () -> readValue(family, selectReadOptions(family), key));
+  }
+
+  @Override
+  public @Nullable BaseRecord getBaseRecord(byte[] key) {
+    return this.<@Nullable BaseRecord>callDatabase(
+        () -> {
+          byte[] storedValue =
+              database.get(getHandle(Family.RECORDS), selectReadOptions(Family.RECORDS), key);
+          return storedValue == null ? null : ValueCompressor.decodeBaseRecord(storedValue);
+        });
   }
 
   private byte @Nullable [] readValue(Family family, ReadOptions options, byte[] key)
@@ -183,9 +194,11 @@ final class RocksDatabase implements Snapshot {
    * The record cache keeps the records that are read, so their blocks would only displace metadata.
    * A few record reads still fill the block cache, because only those cache index partitions.
    */
-  private static boolean shouldFillCache(Family family) {
+  private ReadOptions selectReadOptions(Family family) {
     return family != Family.RECORDS
-        || ThreadLocalRandom.current().nextInt(RECORD_READS_PER_FILL) == 0;
+            || ThreadLocalRandom.current().nextInt(RECORD_READS_PER_FILL) == 0
+        ? readOptions
+        : uncachedReadOptions;
   }
 
   @Override

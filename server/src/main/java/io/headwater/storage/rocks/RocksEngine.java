@@ -2,6 +2,7 @@ package io.headwater.storage.rocks;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.runtime.DurableFiles;
+import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
 import io.headwater.storage.EmptyView;
@@ -115,6 +116,11 @@ final class RocksEngine implements Engine {
   @Override
   public byte @Nullable [] getValue(Family family, byte[] key) {
     return this.<byte @Nullable []>readDatabase(current -> current.getValue(family, key), null);
+  }
+
+  @Override
+  public @Nullable BaseRecord getBaseRecord(byte[] key) {
+    return this.<@Nullable BaseRecord>readDatabase(current -> current.getBaseRecord(key), null);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.headwater.storage.rocks;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.binary.ZstdFrames;
+import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Family;
 import java.util.Arrays;
@@ -50,6 +51,13 @@ final class ValueCompressor {
     return startsWith(storedValue, ESCAPE_PREFIX)
         ? Arrays.copyOfRange(storedValue, ESCAPE_PREFIX.length, storedValue.length)
         : storedValue;
+  }
+
+  /** Like {@link #decodeValue} in {@link Family#RECORDS}. */
+  static BaseRecord decodeBaseRecord(byte[] storedValue) {
+    return new BaseRecord(
+        decodeValue(Family.RECORDS, storedValue),
+        startsWith(storedValue, MAGIC_NUMBER) ? storedValue : null);
   }
 
   private static boolean startsWith(byte[] bytes, byte[] prefix) {

@@ -37,6 +37,7 @@ class CacheShardTest {
         STATE.metadata(),
         STATE.record(),
         BasePatch.createEmpty(STATE.metadata()),
+        null,
         () -> true);
 
     var lookup = new CompletableFuture<byte[]>();
@@ -130,7 +131,13 @@ class CacheShardTest {
 
   private static void putRecord(CacheShard shard, Key key, byte[] record) {
     shard.putRecord(
-        OWNER, key, STATE.metadata(), record, BasePatch.createEmpty(STATE.metadata()), () -> true);
+        OWNER,
+        key,
+        STATE.metadata(),
+        record,
+        BasePatch.createEmpty(STATE.metadata()),
+        null,
+        () -> true);
   }
 
   private static Key createKey(int keyId) {

@@ -3,6 +3,7 @@ package io.headwater.storage.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.binary.ZstdFrames;
 import io.headwater.delta.Deltas;
 import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
@@ -87,6 +88,27 @@ class CompressedEntriesTest {
     assertThat(shard.getRecord(OWNER, key)).isEqualTo(original.state.record());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheStoredFrameAndChecksItsResult(boolean intact) {
+    fillShard();
+    Key key = createKey(-1);
+    byte[] base = loadKey(intact ? key : createKey(-2)).state.record();
+    writeKey(key, /* leading= */ false);
+    Stored stored = loadKey(key);
+
+    shard.putRecord(
+        OWNER,
+        key,
+        stored.state.metadata(),
+        stored.state.record(),
+        stored.patch,
+        ZstdFrames.tryCompressValue(base),
+        () -> true);
+
+    assertThat(shard.getRecord(OWNER, key)).isEqualTo(intact ? stored.state.record() : null);
+  }
+
   @Test
   void writesThatAFormerLeaderFollowsKeepNoKeyCached() {
     int formerKeyCount = 10;
@@ -116,7 +138,13 @@ class CompressedEntriesTest {
     if (cached == null) {
       missCount++;
       shard.putRecord(
-          OWNER, key, stored.state.metadata(), stored.state.record(), stored.patch, () -> true);
+          OWNER,
+          key,
+          stored.state.metadata(),
+          stored.state.record(),
+          stored.patch,
+          null,
+          () -> true);
     } else {
       assertThat(cached.metadata()).isEqualTo(stored.state.metadata());
       assertThat(Arrays.equals(cached.record(), stored.state.record())).isTrue();

@@ -64,6 +64,8 @@ class ValueCompressorTest {
       assertThat(database.getNativeDatabase().get(database.getHandle(Family.RECORDS), key))
           .hasSizeLessThan(value.length / 2);
       assertThat(engine.getValue(Family.RECORDS, key)).isEqualTo(value);
+      assertThat(engine.getBaseRecord(key).value()).isEqualTo(value);
+      assertThat(ZstdFrames.decompressFrame(engine.getBaseRecord(key).frame())).isEqualTo(value);
       try (Engine.Snapshot snapshot = engine.openSnapshot();
           EngineView.Cursor cursor = snapshot.openCursor(Family.RECORDS, key, new byte[] {2})) {
         assertThat(snapshot.getValue(Family.RECORDS, key)).isEqualTo(value);
