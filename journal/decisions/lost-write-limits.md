@@ -10,11 +10,11 @@ It should repeat the write in the first run ([bug 74](../bugs/074-upgrade-during
 
 Keeping every such write is possible, but then the operator can only use `--overwrite`, which undoes the same `DEL`. So `apply` repeats it, counts it in `pre_upgrade_count`, and warns. Incidents after an upgrade are not affected.
 
-## `loss_window` omits a removed source that was never fenced
+## `loss_window.start` omits a removed source that was never fenced
 
 Take two runs in which a source is cut off, replaced and removed. In the first it was destroyed, and in the second it keeps acknowledging writes. No message distinguishes them.
 One interval that covers every loss must therefore start before that failover and stay open, in both runs and in every later report. It would then say nothing about any later promotion.
 That version was built for [bug 155](../bugs/155-removed-source-in-no-window.md), and undone as a wrong report in [bug 228](../bugs/228-restore-forgets-removed-source.md).
 
 So a report needs two intervals. The promotion that replaced the site has reported an open `loss_window`, and each later report names the site in `unfenced_removed_sites`.
-Only an operator's statement that the site is destroyed could close that window, and no command makes one.
+`source_fenced` stays false beside such an entry ([bug 790](../bugs/790-final-window-beside-removed-source.md)). Adding an empty site under that name states that the former one is destroyed, and closes its window.

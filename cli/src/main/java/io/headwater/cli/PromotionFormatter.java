@@ -22,13 +22,16 @@ final class PromotionFormatter {
     if (lossless) {
       text.append("No write of " + source + " was lost.\n");
     }
-    if (!lossless || !report.path("loss_window").path("source_fenced").asBoolean(true)) {
+    JsonNode window = report.path("loss_window");
+    if (!lossless
+        || !window.path("source_fenced").asBoolean(true)
+        || !window.path("start").equals(window.path("end"))) {
       text.append(formatLossWindow(report));
     }
     text.append(formatEpochWindows(report)).append(formatRemovedSites(report));
     if (!report.path("unanswered_sites").isEmpty()) {
       text.append(
-          "Not heard from, or emptied since: %s. A forced promotion that only such a site has known has no window.%n"
+          "Not heard from, or emptied since: %s. The loss window covers a forced promotion that only such a site has known.%n"
               .formatted(
                   report
                       .path("unanswered_sites")
@@ -112,7 +115,7 @@ final class PromotionFormatter {
                 start,
                 window.path("end").asText(),
                 window.path("source_fenced").asBoolean()
-                    ? "every earlier source is fenced or was removed"
+                    ? "every earlier source is fenced"
                     : "provisional until every earlier source has been reached");
     return completeThrough.equals(start)
         ? text

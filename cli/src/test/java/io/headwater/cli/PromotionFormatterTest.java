@@ -60,6 +60,17 @@ class PromotionFormatterTest {
   }
 
   @Test
+  void printsTheFinalWindowOfAnEmptiedMemberAfterADrain() throws IOException {
+    String report =
+        """
+        {"epoch": 3, "previous_source": "site-b", "drain": "drained", "lossless": true,
+         "loss_window": {"start": "S", "end": "E", "source_fenced": true}}""";
+
+    assertThat(PromotionFormatter.formatPromotion(Json.MAPPER.readTree(report)))
+        .contains("Loss window: S to E (every earlier source is fenced)");
+  }
+
+  @Test
   void namesTheUnreachableSourceOfAnEpochThatIsLostWhole() throws IOException {
     String report =
         """
@@ -74,7 +85,9 @@ class PromotionFormatterTest {
       DrainResult drain, PromotionReport.RemovedSite... removedSites) {
     var window =
         new PromotionReport.LossWindow(
-            Instant.ofEpochSecond(1), Instant.ofEpochSecond(3), drain == DrainResult.DRAINED);
+            Instant.ofEpochSecond(drain == DrainResult.DRAINED ? 3 : 1),
+            Instant.ofEpochSecond(3),
+            drain == DrainResult.DRAINED);
     var report =
         new PromotionReport(
             2,

@@ -49,7 +49,7 @@ final class RestoredLossWindowTest {
     script.restoreSource("a", backup);
     script.waitUntilStreaming("a");
 
-    assertThat(getWindow().sourceFenced()).isTrue();
+    assertThat(getWindow().sourceFenced()).isFalse();
     assertThat(getWindow().start()).isAfter(writeTime);
 
     script.deployment.startNode("c-1");
@@ -62,6 +62,7 @@ final class RestoredLossWindowTest {
     script.deployment.awaitResult(
         script.deployment.getOperations("a-1").getMembership().addSink("c", List.of(address)));
     script.waitUntilStreaming("a");
+    assertThat(getWindow().sourceFenced()).isTrue();
     assertThat(writeTime).isBetween(getWindow().start(), getWindow().end());
   }
 

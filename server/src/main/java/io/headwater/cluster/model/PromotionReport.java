@@ -9,9 +9,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,8 @@ public record PromotionReport(
 
   /**
    * Every write acknowledged before {@code start} is present or superseded. Until {@code
-   * sourceFenced}, another site may still acknowledge writes after {@code end}.
+   * sourceFenced}, another site may still acknowledge writes after {@code end}, and the return of
+   * one of {@code unfencedRemovedSites} can move {@code start} back.
    */
   public record LossWindow(Instant start, Instant end, boolean sourceFenced) {}
 
@@ -201,7 +204,7 @@ public record PromotionReport(
                 .mapToLong(Promotion::completeThroughMillis)
                 .min()
                 .orElseThrow()),
-        new LossWindow(start, end, fenced),
+        new LossWindow(start, end, fenced && removedSites.isEmpty()),
         List.copyOf(windowsByEpoch.values()),
         unansweredSites,
         removedSites,
@@ -211,10 +214,20 @@ public record PromotionReport(
   /** Like the other overload, at the source with {@code document} and {@code partitionStatuses}. */
   public PromotionReport includeSilentMembers(
       SiteMetadata document, Collection<ReplicationStatus> partitionStatuses) {
+    List<SiteMember> unanswered = document.epochs().unansweredSites();
+    Set<String> replacedSites =
+        unanswered.stream()
+            .filter(site -> site.isReplacedIn(document.membership()))
+            .map(SiteMember::name)
+            .collect(Collectors.toSet());
     return includeSilentMembers(
         document,
-        document.epochs().unansweredSites().stream()
-            .filter(site -> !isReturnedSource(site.name(), partitionStatuses))
+        unanswered.stream()
+            .filter(
+                site ->
+                    replacedSites.contains(site.name())
+                        ? !hasWindowThroughFork(site.name(), document.epochs())
+                        : !isReturnedSource(site.name(), partitionStatuses))
             .toList(),
         site -> {
           long confirmedMillis =
@@ -224,48 +237,44 @@ public record PromotionReport(
                   .mapToLong(sink -> sink.progress().completeThroughMillis())
                   .min()
                   .orElse(0);
-          // A later confirmation may come from new disks.
+          boolean mayBeFromNewDisks =
+              replacedSites.contains(site) || confirmedMillis > lossWindow.end().toEpochMilli();
           return Math.max(
-              confirmedMillis <= lossWindow.end().toEpochMilli() ? confirmedMillis : 0,
+              mayBeFromNewDisks ? 0 : confirmedMillis,
               Objects.requireNonNullElse(document.getSinkSettings(site).lastContactMillis(), 0L));
         });
   }
 
   /**
-   * Returns this report with a loss window that stays open for each of {@code unanswered} that is
-   * still a member with the same disks, and has no open window of its own. It may have been
-   * promoted by force since its last contact, so the window starts no later than that.
+   * Returns this report with a loss window that covers each of {@code unanswered} that has no open
+   * window of its own. It may have been promoted by force since its last contact, so the window
+   * starts no later than that. It stays open until the site is admitted with new disks; a removal
+   * fences nothing.
    *
    * @param contactMillis returns the time of a site's last contact, or 0 if it is unknown
    */
   public PromotionReport includeSilentMembers(
       SiteMetadata document, List<SiteMember> unanswered, ToLongFunction<String> contactMillis) {
-    List<SiteMember> silentSites =
-        unanswered.stream()
-            .filter(
-                site -> {
-                  SiteMember current = document.membership().findSite(site.name());
-                  return current != null
-                      && current.state() == SiteMember.State.MEMBER
-                      && current.incarnation() == site.incarnation();
-                })
-            .filter(
-                site ->
-                    windows.stream()
-                        .noneMatch(
-                            window -> !window.closed() && window.source().equals(site.name())))
-            .toList();
-    if (silentSites.isEmpty()) {
-      return this;
+    long startMillis = lossWindow.start().toEpochMilli();
+    long endMillis = lossWindow.end().toEpochMilli();
+    boolean fenced = lossWindow.sourceFenced();
+    for (SiteMember site : unanswered) {
+      if (windows.stream()
+          .anyMatch(window -> !window.closed() && window.source().equals(site.name()))) {
+        continue;
+      }
+      long millis = contactMillis.applyAsLong(site.name());
+      startMillis =
+          Math.min(
+              startMillis,
+              millis != 0 ? millis : findEarliestContactMillis(document.epochs(), site));
+      Long readmissionMillis = document.getSinkSettings(site.name()).readmissionMillis();
+      if (readmissionMillis == null) {
+        fenced = false;
+      } else {
+        endMillis = Math.max(endMillis, readmissionMillis);
+      }
     }
-    long startMillis =
-        silentSites.stream()
-            .mapToLong(
-                site -> {
-                  long millis = contactMillis.applyAsLong(site.name());
-                  return millis != 0 ? millis : findEarliestContactMillis(document.epochs(), site);
-                })
-            .reduce(lossWindow.start().toEpochMilli(), Math::min);
     return new PromotionReport(
         epoch,
         previousSource,
@@ -275,8 +284,7 @@ public record PromotionReport(
         lossless,
         revocable,
         completeThrough,
-        new LossWindow(
-            Instant.ofEpochMilli(startMillis), lossWindow.end(), /* sourceFenced= */ false),
+        new LossWindow(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis), fenced),
         windows,
         unansweredSites,
         unfencedRemovedSites,
@@ -298,6 +306,18 @@ public record PromotionReport(
   /** Returns whether no later contact with another site can change this report. */
   public boolean isFinal() {
     return !revocable && (lossless || lossWindow.sourceFenced());
+  }
+
+  /** Returns whether {@code site} had an open window at this source's fork, which counts here. */
+  private boolean hasWindowThroughFork(String site, EpochState epochs) {
+    EpochRecord fork = epochs.findRecord(epochs.sourceSinceEpoch());
+    return fork != null
+        && windows.stream()
+            .anyMatch(
+                window ->
+                    window.source().equals(site)
+                        && !window.inherited()
+                        && window.end().toEpochMilli() >= fork.startMillis());
   }
 
   /** Returns whether {@code site} is a former source whose handshakes have told all its epochs. */

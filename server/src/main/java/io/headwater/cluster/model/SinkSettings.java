@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitCause why that site, by its last report, does not follow the source or is no voter
  * @param lastContactMillis if that site has not answered this source's promotion, when its last
  *     report had arrived; null if that is unknown, and below cluster version 2
+ * @param readmissionMillis if that site has not answered this source's promotion, when it was
+ *     admitted with new disks; null until then, and below cluster version 2
  */
 public record SinkSettings(
     String name,
@@ -17,7 +19,8 @@ public record SinkSettings(
     @Nullable EpochOverride epochOverride,
     Approval approval,
     @Nullable WaitCause waitCause,
-    @Nullable Long lastContactMillis) {
+    @Nullable Long lastContactMillis,
+    @Nullable Long readmissionMillis) {
   /**
    * Makes the source raise its epoch above {@code minEpoch}, and above any promise of the site.
    *
@@ -34,7 +37,7 @@ public record SinkSettings(
   }
 
   public static SinkSettings createDefault(String name) {
-    return new SinkSettings(name, false, null, Approval.NONE, null, null);
+    return new SinkSettings(name, false, null, Approval.NONE, null, null, null);
   }
 
   /** Returns the reset that is in force while the source is in {@code epoch}, or 0. */
@@ -48,22 +51,39 @@ public record SinkSettings(
   }
 
   public SinkSettings withPaused(boolean value) {
-    return new SinkSettings(name, value, epochOverride, approval, waitCause, lastContactMillis);
+    return new SinkSettings(
+        name, value, epochOverride, approval, waitCause, lastContactMillis, readmissionMillis);
   }
 
   public SinkSettings withEpochOverride(@Nullable EpochOverride value) {
-    return new SinkSettings(name, paused, value, approval, waitCause, lastContactMillis);
+    return new SinkSettings(
+        name, paused, value, approval, waitCause, lastContactMillis, readmissionMillis);
   }
 
   public SinkSettings withApproval(Approval value) {
-    return new SinkSettings(name, paused, epochOverride, value, waitCause, lastContactMillis);
+    return new SinkSettings(
+        name, paused, epochOverride, value, waitCause, lastContactMillis, readmissionMillis);
   }
 
   public SinkSettings withWaitCause(@Nullable WaitCause value) {
-    return new SinkSettings(name, paused, epochOverride, approval, value, lastContactMillis);
+    return new SinkSettings(
+        name, paused, epochOverride, approval, value, lastContactMillis, readmissionMillis);
   }
 
   public SinkSettings withLastContactMillis(@Nullable Long value) {
-    return new SinkSettings(name, paused, epochOverride, approval, waitCause, value);
+    return new SinkSettings(
+        name, paused, epochOverride, approval, waitCause, value, readmissionMillis);
+  }
+
+  public SinkSettings withReadmissionMillis(@Nullable Long value) {
+    return new SinkSettings(
+        name, paused, epochOverride, approval, waitCause, lastContactMillis, value);
+  }
+
+  /** Returns the default settings with the times that the loss window needs. */
+  public SinkSettings clearOrders() {
+    return createDefault(name)
+        .withLastContactMillis(lastContactMillis)
+        .withReadmissionMillis(readmissionMillis);
   }
 }

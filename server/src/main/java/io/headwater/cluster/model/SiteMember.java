@@ -53,6 +53,12 @@ public record SiteMember(
         && incarnation != currentIncarnation;
   }
 
+  /** Returns whether {@code membership} has admitted this site with other disks. */
+  public boolean isReplacedIn(SiteMembership membership) {
+    SiteMember current = membership.findSite(name);
+    return current != null && isReplacedBy(current.incarnation);
+  }
+
   public SiteMember withState(State value, Version revision) {
     return new SiteMember(
         name, value, revision, /* confirmed= */ false, incarnation, reconciledEpoch);

@@ -36,8 +36,12 @@ public final class ContactTimes {
         GET_CONTACT_TIMES, (_, _) -> CompletableFuture.completedFuture(new Times(getTimes())));
   }
 
-  void recordReport(String site) {
-    timesBySite.put(site, Watermark.readClock(context.control().clock()));
+  /** A report from new disks says nothing about the epochs of the former ones. */
+  void recordReport(SiteReport report) {
+    SiteMember member = context.getDocument().membership().findSite(report.site());
+    if (member == null || !member.isReplacedBy(report.incarnation())) {
+      timesBySite.put(report.site(), Watermark.readClock(context.control().clock()));
+    }
   }
 
   /** Returns the coordinator's times by site, or none if it does not answer. */
@@ -55,6 +59,22 @@ public final class ContactTimes {
       for (SiteMember site : document.epochs().unansweredSites()) {
         Long millis = getTimes().get(site.name());
         result = result.updateSinkSettings(site.name(), sink -> sink.withLastContactMillis(millis));
+      }
+    }
+    return result;
+  }
+
+  /** Returns {@code document} with the time of each unanswered site's admission with new disks. */
+  SiteMetadata storeReadmissions(SiteMetadata document) {
+    SiteMetadata result = document;
+    if (document.clusterVersion() >= ClusterVersionRange.RELEASE_0_5) {
+      long nowMillis = context.control().clock().getWallTimeMillis();
+      for (SiteMember site : document.epochs().unansweredSites()) {
+        if (site.isReplacedIn(document.membership())
+            && document.getSinkSettings(site.name()).readmissionMillis() == null) {
+          result =
+              result.updateSinkSettings(site.name(), sink -> sink.withReadmissionMillis(nowMillis));
+        }
       }
     }
     return result;

@@ -202,7 +202,7 @@ public final class SinkMembership {
     SiteMetadata.Drain drain = document.drain();
     return document
         .withMembership(document.membership().changeState(name, State.REMOVED))
-        .updateSinkSettings(name, _ -> SinkSettings.createDefault(name))
+        .updateSinkSettings(name, SinkSettings::clearOrders)
         .withDrain(drain != null && drain.target().equals(name) ? null : drain);
   }
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -133,12 +134,13 @@ public final class SiteGossip {
     }
   }
 
-  void handleMessage(String remoteSite, ByteReader reader) {
+  /** Returns the report of the message, unless it is invalid. */
+  Optional<SiteReport> handleMessage(String remoteSite, ByteReader reader) {
     Message message = Json.decodeValue(reader.readSizedBytes(), Message.class);
     if (!message.report().site().equals(remoteSite)
         || !message.sender().name().equals(remoteSite)
         || message.report().sites().size() > PromiseRules.MAX_SITE_COUNT) {
-      return;
+      return Optional.empty();
     }
     receivedMessages.put(
         remoteSite, new TimedMessage(message, context.control().computeDeadline(REPORT_LIFETIME)));
@@ -146,6 +148,7 @@ public final class SiteGossip {
       // The sender has missed this site's last report.
       sentMessages.remove(remoteSite);
     }
+    return Optional.of(message.report());
   }
 
   /** Returns {@code document} with what the other sites have reported. */

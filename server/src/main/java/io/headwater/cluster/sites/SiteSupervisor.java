@@ -81,8 +81,7 @@ public final class SiteSupervisor {
   }
 
   public void handleGossip(String remoteSite, ByteReader reader) {
-    gossip.handleMessage(remoteSite, reader);
-    queries.getContactTimes().recordReport(remoteSite);
+    gossip.handleMessage(remoteSite, reader).ifPresent(queries.getContactTimes()::recordReport);
   }
 
   /** Notes a higher epoch that a partition of this node has heard of from a member. */
@@ -148,7 +147,7 @@ public final class SiteSupervisor {
     }
     var rules =
         new SourceRules(context.control(), List.copyOf(gossip.getReports().values()), catchUp);
-    result = rules.updateMembership(result);
+    result = queries.getContactTimes().storeReadmissions(rules.updateMembership(result));
     // A source that lacks its data raises its epoch only for an operator's reset.
     return summary.hasLearner() && SourceRules.getOverriddenEpoch(result) < result.epoch()
         ? result

@@ -204,7 +204,7 @@ final class LossWindowTest {
   }
 
   @Test
-  void windowStaysOpenFromTheLastContactOfASilentMemberUntilItIsRemoved() {
+  void windowStaysOpenFromTheLastContactOfASilentMemberAlsoAfterItsRemoval() {
     sites.runForSeconds(5);
     Instant contactTime = sites.getWallTime(sites.siteC);
     sites.isolateSite(sites.siteB);
@@ -221,7 +221,63 @@ final class LossWindowTest {
       assertThat(window.start()).isBetween(contactTime.minusSeconds(3), writeTime);
     }
     sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
-    assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
+    LossWindow window = getReport(sites.siteC).lossWindow();
+    assertThat(window.sourceFenced()).as("sourceFenced after the removal").isFalse();
+    // Only the time of its last report is left, which precedes its last confirmation.
+    assertThat(window.start()).isBetween(contactTime.minusSeconds(6), writeTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finalWindowCoversASilentMemberThatIsAdmittedWithNewDisks(boolean wipedBeforePromotion) {
+    sites.runForSeconds(30);
+    Instant contactTime = sites.getWallTime(sites.siteC);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    Instant firstWriteTime = sites.getWallTime(sites.siteC);
+    writeKey(sites.siteB);
+    Instant lastWriteTime = firstWriteTime;
+    sites.runForSeconds(10);
+    if (wipedBeforePromotion) {
+      // The new disks send reports, but site A cannot admit them.
+      sites.wipeSite(sites.siteB);
+      sites.connectOnly(sites.siteB, sites.siteC);
+      sites.runForSeconds(10);
+      sites.forcePromotion(sites.siteC, 0);
+    } else {
+      sites.promoteSite(sites.siteC, 0);
+      sites.runForSeconds(10);
+      lastWriteTime = sites.getWallTime(sites.siteC);
+      writeKey(sites.siteB);
+      sites.wipeSite(sites.siteB);
+    }
+    sites.checkConvergence();
+    sites.runForSeconds(2);
+
+    LossWindow window = getReport(sites.siteC).lossWindow();
+    assertThat(window.sourceFenced()).isTrue();
+    assertThat(window.start()).isBetween(contactTime.minusSeconds(6), firstWriteTime);
+    assertThat(window.end()).isAfter(lastWriteTime);
+    sites.isolateSite(sites.siteB);
+    sites.runForSeconds(10);
+    assertThat(getReport(sites.siteC).lossWindow()).isEqualTo(window);
+  }
+
+  @Test
+  void finalWindowCoversASilentMemberThatIsReset() {
+    sites.runForSeconds(30);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    Instant writeTime = writeKey(sites.siteB);
+    sites.runForSeconds(10);
+    sites.promoteSite(sites.siteC, 0);
+    sites.requireResult(sites.deployment.operator.resetSink(sites.siteC, sites.siteB));
+
+    sites.checkConvergence();
+
+    LossWindow window = getReport(sites.siteC).lossWindow();
+    assertThat(window.sourceFenced()).isTrue();
+    assertThat(writeTime).isBetween(window.start(), window.end());
   }
 
   @Test

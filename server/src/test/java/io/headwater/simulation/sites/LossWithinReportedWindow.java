@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Promise 4. Each acknowledged write of a lower epoch that a promoted site lacks lies in the window
  * that it reports for that epoch, on the clock of that epoch's source. Unless an earlier promotion
- * had lost it, or its site was removed, the write also lies in {@code loss_window}.
+ * had lost it, or its site was removed, the write also lies in {@code loss_window}. A removed site
+ * keeps that window open.
  *
  * <p>An epoch that is no ancestor may lack a window if it or the promotion had no majority, or if
  * the voters were changed by force, unless its source has answered since. While that source is an
@@ -80,11 +81,15 @@ final class LossWithinReportedWindow {
     boolean removed =
         report.unfencedRemovedSites().stream()
             .anyMatch(site -> site.site().equals(write.site.name));
+    if (removed && report.lossWindow().sourceFenced()) {
+      reportViolation(promoted, write, "reports a final window beside a removed site: " + report);
+    }
     if (lostByThisFork || (!window.inherited() && !removed)) {
       // A window may be inherited in only some partitions.
       PromotionReport.LossWindow combined =
           lostByThisFork ? getPartitionWindow(report, write.key.partition) : report.lossWindow();
-      if (!containsWrite(combined.start(), combined.end(), combined.sourceFenced(), write)) {
+      boolean closed = combined.sourceFenced() || window.closed();
+      if (!containsWrite(combined.start(), combined.end(), closed, write)) {
         reportViolation(promoted, write, "reports " + combined);
       }
     }

@@ -239,8 +239,9 @@ final class SinkMembershipTest {
 
     var window = switchSource(sites.siteB, sites.siteC);
 
-    assertThat(window.sourceFenced()).as("sourceFenced").isTrue();
+    assertThat(window.sourceFenced()).as("sourceFenced").isFalse();
     assertThat(window.start()).isEqualTo(window.end());
+    assertThat(forecast.lossWindow().sourceFenced()).isFalse();
     assertThat(forecast.lossWindow().start()).isAfter(removalTime);
     assertCoversSiteA(forecast, writeTime);
     assertCoversSiteA(sites.getStatus(sites.siteC).promotion(), writeTime);
@@ -273,8 +274,12 @@ final class SinkMembershipTest {
 
     var window = sites.getStatus(sites.siteC).promotion().lossWindow();
     assertThat(window.start()).isBetween(cutTime.minusSeconds(5), cutTime);
-    assertThat(window.sourceFenced()).isTrue();
+    assertThat(window.sourceFenced()).isFalse();
     PromotionReport report = sites.getStatus(sites.siteC).promotion();
+    assertThat(report.windows())
+        .filteredOn(epochWindow -> !epochWindow.closed())
+        .extracting(PromotionReport.EpochWindow::source)
+        .containsExactly(sites.siteA.name);
     assertCoversSiteA(report, writeTime);
     assertThat(report.unfencedRemovedSites().getFirst().start())
         .isAfter(getEarliestWallTime().minusSeconds(70));
