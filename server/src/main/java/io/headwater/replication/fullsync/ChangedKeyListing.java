@@ -40,13 +40,11 @@ final class ChangedKeyListing {
   private static final int MAX_PAGE_KEYS = 8192;
 
   /**
-   * A retained snapshot that lacks at most one in this many changes of the gap is assumed to hold
-   * the base of each record up to {@link #MAX_ASSUMED_BASE_BYTES}. That saves one read per key, and
-   * a wrong assumption costs the whole record.
+   * The retained snapshot is assumed to hold every base if at most one in this many keys can have
+   * changed between its position and the sink's. That saves one read per key, and each wrong
+   * assumption costs a second request.
    */
-  private static final long MIN_CHANGES_PER_MISSING_BASE = 500;
-
-  private static final int MAX_ASSUMED_BASE_BYTES = 16 << 10;
+  private static final long MIN_KEYS_PER_MISSING_BASE = 8;
 
   /** Candidates in key order, and whether the range has no later one. */
   record Page(List<Candidate> candidates, boolean last) {}
@@ -241,14 +239,16 @@ final class ChangedKeyListing {
   private List<Candidate> markRetainedKeys(
       List<Candidate> candidates, RetainedSnapshot.Lease retained) {
     Version position = retained.getPosition();
+    long distance = Math.abs(position.sequence() - complete.sequence());
+    int groupCount = Long.bitCount(range.getLeaves().getSlotGroups());
     boolean nearlyComplete =
-        position.epoch() == complete.epoch()
-            && (position.sequence() - complete.sequence()) * MIN_CHANGES_PER_MISSING_BASE
-                <= skippedThrough.sequence() - complete.sequence();
-    Predicate<Candidate> isAssumed =
-        candidate ->
-            candidate.unsigned()
-                || (nearlyComplete && candidate.recordBytes() <= MAX_ASSUMED_BASE_BYTES);
+        distance * groupCount / Key.SLOT_GROUP_COUNT * MIN_KEYS_PER_MISSING_BASE
+            <= Math.min(estimatedKeyCount, changeCount);
+    if (!nearlyComplete && complete.isAfter(position)) {
+      // Only the sink knows which keys it has received since the snapshot.
+      return candidates;
+    }
+    Predicate<Candidate> isAssumed = candidate -> candidate.unsigned() || nearlyComplete;
     Iterator<@Nullable KeyMetadata> bases =
         retained
             .getView()
@@ -260,7 +260,12 @@ final class ChangedKeyListing {
       boolean hasBase = isAssumed.test(candidate) || isRecordAtSink(bases.next());
       marked.add(
           hasBase
-              ? new Candidate(candidate.key(), candidate.version(), candidate.recordBytes(), true)
+              ? new Candidate(
+                  candidate.key(),
+                  candidate.version(),
+                  candidate.recordBytes(),
+                  true,
+                  candidate.baseTag())
               : candidate);
     }
     return marked;

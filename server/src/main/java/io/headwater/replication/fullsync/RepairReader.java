@@ -8,6 +8,7 @@ import io.headwater.link.Statement;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
+import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.replication.fullsync.RepairSender.Method;
 import io.headwater.replication.protocol.SinkMessage.SinkKeyVersion;
@@ -15,6 +16,7 @@ import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.RepairCache;
 import io.headwater.storage.PartitionView;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *     absent
  * @param retained the retained snapshot, if there is one
  * @param transactional tells whether a key has changed in a transaction that the sink may lack
+ * @param repeatableKeys the indexes of the keys that can be requested again for a missing base
  */
 record RepairReader(
     PartitionView view,
@@ -41,7 +44,8 @@ record RepairReader(
     IntFunction<Version> horizons,
     Method method,
     boolean inflatedDeltasAllowed,
-    Predicate<KeyMetadata> transactional) {
+    Predicate<KeyMetadata> transactional,
+    BitSet repeatableKeys) {
 
   /**
    * Records may be far larger than when their keys were listed. The keys past this size are left
@@ -52,14 +56,21 @@ record RepairReader(
   /**
    * The {@code statements} by the index of their key, and the size of the records that they
    * produce.
+   *
+   * @param missingBases by index, the metadata of the {@link #repeatableKeys} that have no
+   *     statement because neither the sink's record nor its signatures are known
    */
-  record Repairs(SortedMap<Integer, Statement> statements, long recordBytes) {}
+  record Repairs(
+      SortedMap<Integer, Statement> statements,
+      long recordBytes,
+      SortedMap<Integer, KeyMetadata> missingBases) {}
 
   /** Returns the repairs of {@code keys} for a sink that holds {@code keyVersions}. */
   Repairs readRepairs(List<Key> keys, List<SinkKeyVersion> keyVersions) {
     var sinkRecords = new SinkRecords(view, retained);
     Map<Key, @Nullable KeyState> states = loadStates(keys, keyVersions, sinkRecords);
     SortedMap<Integer, Statement> repairs = new TreeMap<>();
+    SortedMap<Integer, KeyMetadata> missingBases = new TreeMap<>();
     long recordBytes = 0;
     for (int index = 0; index < keys.size() && recordBytes < MAX_REPAIR_BYTES; index++) {
       Key key = keys.get(index);
@@ -75,13 +86,16 @@ record RepairReader(
                 .withTransactional(true));
       } else if (method != Method.DELTA_IF_CHANGED || !metadata.version().equals(held.version())) {
         recordBytes += metadata.recordBytes();
-        repairs.put(
-            index,
-            createStatement(key, metadata, state, held, sinkRecords)
-                .withTransactional(transactional.test(metadata)));
+        Statement repair =
+            createStatement(key, metadata, state, held, sinkRecords, repeatableKeys.get(index));
+        if (repair == null) {
+          missingBases.put(index, metadata);
+        } else {
+          repairs.put(index, repair.withTransactional(transactional.test(metadata)));
+        }
       }
     }
-    return new Repairs(repairs, recordBytes);
+    return new Repairs(repairs, recordBytes, missingBases);
   }
 
   /** Reads the states of the keys without a cached delta, and what {@code sinkRecords} needs. */
@@ -128,13 +142,17 @@ record RepairReader(
     return cached != null && cached.describesRecord(held) ? cached : null;
   }
 
-  /** {@code state} is null if the key's record has not been read. */
-  private Statement createStatement(
+  /**
+   * Returns null if the key is {@code repeatable} and lacks its base. {@code state} is null if the
+   * key's record has not been read.
+   */
+  private @Nullable Statement createStatement(
       Key key,
       KeyMetadata metadata,
       @Nullable KeyState state,
       SinkKeyVersion held,
-      SinkRecords sinkRecords) {
+      SinkRecords sinkRecords,
+      boolean repeatable) {
     RepairCache.Entry cached = findCachedEntry(key, held);
     Statement repair = cached == null ? null : cached.repair();
     if (method == Method.DELTA_IF_CHANGED
@@ -148,6 +166,12 @@ record RepairReader(
       Statement sentBase = cached == null ? null : cached.base();
       byte[] base = sinkRecords.findRecord(key, held, sentBase);
       byte[] delta = encodeDelta(held, base, record);
+      if (delta == null
+          && repeatable
+          && held.checksum() != RecordHash.ZERO.getChecksum()
+          && record.length >= SinkVersionReader.MIN_SIGNED_RECORD_BYTES) {
+        return null;
+      }
       if (delta != null && delta.length < metadata.recordBytes()) {
         // The base is the version that the sink reported, so the statement does not repeat it.
         repair =

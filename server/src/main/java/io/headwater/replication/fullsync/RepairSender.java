@@ -6,6 +6,7 @@ import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
 import io.headwater.partition.changelog.RetainedSnapshot;
 import io.headwater.record.Key;
+import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.replication.protocol.SinkMessage;
 import io.headwater.replication.protocol.SlotGroupMap;
@@ -19,6 +20,7 @@ import io.headwater.replication.stream.RepairStream;
 import io.headwater.runtime.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repairs listed keys in chunks, in order. It requests the versions that the sink holds of a
  * chunk's keys, and then sends their state at a later stream position.
+ *
+ * <p>A request predicts for which keys the source has the sink's record, or can compute it from a
+ * patch. A key whose prediction fails is requested again without it, and is not sent whole.
  */
 final class RepairSender {
   /** A chunk is one log entry at the sink, and reads there wait while it is applied. */
@@ -103,15 +108,32 @@ final class RepairSender {
     }
   }
 
-  /** Candidates of {@code range}, and the action to run once their repairs are sent. */
+  /**
+   * Candidates of {@code range}, and the action to run once their repairs are sent.
+   *
+   * @param repeated whether an earlier request of each key has given no base
+   */
   private record Chunk(
-      GapTracker.ActiveRange range, List<Candidate> candidates, Method method, Runnable onSent) {}
+      GapTracker.ActiveRange range,
+      List<Candidate> candidates,
+      Method method,
+      boolean repeated,
+      Runnable onSent) {
+    Chunk createPart(int startIndex, int endIndex, Runnable onPartSent) {
+      return new Chunk(
+          range, candidates.subList(startIndex, endIndex), method, repeated, onPartSent);
+    }
+  }
 
   /** A chunk whose versions have been requested. */
   private static final class Request {
     private final Chunk chunk;
     private final long id;
     private final PinnedBases bases;
+    private final BitSet unsignedKeys = new BitSet();
+
+    /** The indexes of the keys that a further request could give a base. */
+    private final BitSet repeatableKeys = new BitSet();
 
     /** What the reply's signatures take beyond their estimate. */
     private long excessBytes;
@@ -140,6 +162,13 @@ final class RepairSender {
   private final Deque<Chunk> listings = new ArrayDeque<>();
   private final Deque<Request> requestedChunks = new ArrayDeque<>();
   private final Deque<Long> recentLoadNanos = new ArrayDeque<>();
+
+  /** The keys without a base, of the listing whose repairs are being sent. */
+  private final List<Candidate> missingBases = new ArrayList<>();
+
+  /** The range of each repeated listing that has keys and is not sent yet. */
+  private final List<GapTracker.ActiveRange> repeatedRanges = new ArrayList<>();
+
   private final long startNanos;
   private double linkBytesPerRecordByte = 1;
 
@@ -192,16 +221,41 @@ final class RepairSender {
       // A delta that failed once, for example by a signature collision, would fail again.
       method = sketching.sketchCount() == 0 ? Method.DELTA_ALWAYS : Method.WHOLE;
     }
+    addListing(new Chunk(range, candidates, method, /* repeated= */ false, onSent));
+  }
+
+  private void addListing(Chunk listing) {
     // Every chunk references the whole list, so the last one releases it.
-    long keyBytes = estimateKeyBytes(candidates);
+    long keyBytes = estimateKeyBytes(listing.candidates);
     listingMemory.chargeBytes(keyBytes);
     Runnable onLastChunkSent =
         () -> {
           listingMemory.releaseBytes(keyBytes);
-          onSent.run();
+          finishListing(listing);
         };
-    listings.add(new Chunk(range, candidates, method, onLastChunkSent));
-    listedKeyCount += candidates.size();
+    listings.add(listing.createPart(0, listing.candidates.size(), onLastChunkSent));
+    listedKeyCount += listing.candidates.size();
+  }
+
+  /** The range's hash may follow {@code onSent}, so that waits for every repeated key of it. */
+  private void finishListing(Chunk listing) {
+    if (listing.repeated && !listing.candidates.isEmpty()) {
+      repeatedRanges.remove(listing.range);
+    }
+    if (!missingBases.isEmpty()) {
+      repeatedRanges.add(listing.range);
+    } else if (!repeatedRanges.contains(listing.range)) {
+      listing.onSent.run();
+      return;
+    }
+    addListing(
+        new Chunk(
+            listing.range,
+            List.copyOf(missingBases),
+            listing.method,
+            /* repeated= */ true,
+            listing.onSent));
+    missingBases.clear();
   }
 
   /** Cuts the next chunk as late as possible, because its size depends on the link's rate. */
@@ -234,13 +288,8 @@ final class RepairSender {
     if (end == candidates.size()) {
       return listing;
     }
-    listings.addFirst(
-        new Chunk(
-            listing.range,
-            candidates.subList(end, candidates.size()),
-            listing.method,
-            listing.onSent));
-    return new Chunk(listing.range, candidates.subList(0, end), listing.method, () -> {});
+    listings.addFirst(listing.createPart(end, candidates.size(), listing.onSent));
+    return listing.createPart(0, end, () -> {});
   }
 
   void receiveVersionReply(SinkMessage.VersionReply reply, List<Statement> records) {
@@ -350,7 +399,7 @@ final class RepairSender {
       request.keyVersions = List.of();
       return;
     }
-    BitSet unsignedKeys = new BitSet();
+    BitSet unsignedKeys = request.unsignedKeys;
     SortedMap<Integer, Byte> baseTags = new TreeMap<>();
     for (int index = 0; index < chunk.candidates.size(); index++) {
       Candidate candidate = chunk.candidates.get(index);
@@ -358,11 +407,13 @@ final class RepairSender {
           index,
           candidate.unsigned
               || (chunk.method == Method.DELTA_IF_CHANGED
+                  && !chunk.repeated
                   && request.bases.tryPinCachedBase(
                       candidate.key, chunk.range.getCompletePosition())));
       if (!unsignedKeys.get(index) && candidate.baseTag != null) {
         baseTags.put(index, candidate.baseTag);
       }
+      request.repeatableKeys.set(index, !chunk.repeated || candidate.baseTag != null);
     }
     int replyCreditBytes = (int) (REPLY_SHARE * uncreditedLinkBytes);
     uncreditedLinkBytes = 0;
@@ -410,7 +461,8 @@ final class RepairSender {
                         horizons::getValue,
                         chunk.method,
                         chunk.method == Method.DELTA_IF_CHANGED && stream.allowsInflatedDeltas(),
-                        metadata -> markersLost || metadata.lastTransaction().isAfter(complete))
+                        metadata -> markersLost || metadata.lastTransaction().isAfter(complete),
+                        request.repeatableKeys)
                     .readRepairs(keys, keyVersions);
               }
             },
@@ -425,6 +477,9 @@ final class RepairSender {
                     if (!keys.isEmpty()) {
                       window.announceRecords(repairs.recordBytes());
                       sendRepairs(request, keys, repairs.statements());
+                      repairs
+                          .missingBases()
+                          .forEach((index, metadata) -> addMissingBase(request, index, metadata));
                     }
                     memory.releaseBytes(repairs.recordBytes());
                     baseMemory.releaseBytes(request.excessBytes);
@@ -435,6 +490,18 @@ final class RepairSender {
                     onProgress.run();
                   });
             });
+  }
+
+  /** The next request of an unsigned key offers its base tag, and that of any other key nothing. */
+  private void addMissingBase(Request request, int index, KeyMetadata metadata) {
+    Candidate candidate = request.chunk.candidates.get(index);
+    missingBases.add(
+        new Candidate(
+            candidate.key,
+            metadata.version(),
+            metadata.recordBytes(),
+            /* unsigned= */ false,
+            request.unsignedKeys.get(index) ? candidate.baseTag : null));
   }
 
   private void sendRepairs(Request request, List<Key> keys, SortedMap<Integer, Statement> repairs) {
@@ -458,7 +525,7 @@ final class RepairSender {
             stream.recordRepair(keys.get(index), statement.version());
           }
         });
-    if (chunk.range.getPhase() instanceof RangePhase.Repairing) {
+    if (!chunk.repeated && chunk.range.getPhase() instanceof RangePhase.Repairing) {
       chunk.range.setPhase(new RangePhase.Repairing(keys.getLast()));
     }
   }

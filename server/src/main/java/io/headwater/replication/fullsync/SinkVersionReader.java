@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** At a sink, reads the answer to a {@code VersionRequest}, in the background. */
 final class SinkVersionReader {
   /** Below this size, a record costs no more than its signatures and a delta. */
-  private static final int MIN_SIGNED_RECORD_BYTES = 96;
+  static final int MIN_SIGNED_RECORD_BYTES = 96;
 
   /** A larger record has so many blocks that its signatures give a good delta. */
   private static final int MAX_SENT_RECORD_BYTES = 16 << 10;

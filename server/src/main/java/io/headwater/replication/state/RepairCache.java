@@ -55,10 +55,16 @@ public final class RepairCache {
     return entries.getValue(key);
   }
 
-  /** Keeps an entry that has the base of {@code entry}, because it may also have a delta. */
+  /**
+   * Keeps an entry that has the base of {@code entry} and a delta from it. A base that has given no
+   * delta may be a patch of another base record.
+   */
   public void putBaseIfAbsent(Entry entry) {
     Entry cached = findEntry(entry.key);
-    if (cached == null || cached.base == null || !cached.describesRecord(entry.held)) {
+    if (cached == null
+        || cached.base == null
+        || cached.repair == null
+        || !cached.describesRecord(entry.held)) {
       putEntry(entry);
     }
   }
