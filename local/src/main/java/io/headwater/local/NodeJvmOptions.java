@@ -43,6 +43,12 @@ public final class NodeJvmOptions {
   /** Below this, the garbage that ZGC may keep up to the heap's limit would exceed node.memory. */
   private static final long MIN_ZGC_MEMORY_BYTES = 1L << 30;
 
+  /** From here on, the division of node.memory leaves the heap's whole limit to the heap. */
+  private static final long MIN_FULL_HEAP_MEMORY_BYTES = 2L << 30;
+
+  /** In a heap of this size, collections are so rare that their fixed cost is negligible. */
+  private static final long SUFFICIENT_HEAP_BYTES = 2L << 30;
+
   private NodeJvmOptions() {}
 
   /** Returns the variables to add to the environment of a node with {@code config}. */
@@ -75,7 +81,9 @@ public final class NodeJvmOptions {
     return options;
   }
 
-  /** The heap's target is a fifth of node.memory; its limit also holds the largest writes. */
+  /**
+   * The heap's target is at least a fifth of node.memory; its limit also holds the largest writes.
+   */
   private static List<String> createHeapOptions(NodeConfig config) {
     long memoryBytes = config.node().memoryBytes();
     String limit = formatSize("-Xmx", config.computeHeapLimitBytes());
@@ -90,14 +98,20 @@ public final class NodeJvmOptions {
           "-XX:MinHeapFreeRatio=15",
           "-XX:MaxHeapFreeRatio=35");
     }
+    // Each collection visits all compiled code and stops all threads three times, so a small target
+    // costs CPU time and latency (journal/decisions/garbage-collection.md).
+    long initialBytes =
+        Math.min(
+            SUFFICIENT_HEAP_BYTES,
+            memoryBytes < MIN_FULL_HEAP_MEMORY_BYTES ? memoryBytes / 5 : memoryBytes / 3);
     return List.of(
         limit,
         // Pauses stay below a millisecond, and the read latency target is 10 ms at p99.
         "-XX:+UseZGC",
         // Request threads would take the page faults when the heap grows again.
         "-XX:-ZUncommit",
-        // Collects early, so that a burst of allocation, as in a catch-up, does not stall.
-        formatSize("-XX:SoftMaxHeapSize=", memoryBytes / 5));
+        formatSize("-Xms", initialBytes),
+        formatSize("-XX:SoftMaxHeapSize=", Math.max(initialBytes, memoryBytes / 5)));
   }
 
   private static String formatSize(String option, long bytes) {

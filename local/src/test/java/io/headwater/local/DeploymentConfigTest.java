@@ -62,6 +62,17 @@ class DeploymentConfigTest {
   }
 
   @Test
+  void givesTheCollectorTheHeapsWholeShareUpToTwoGiB() {
+    NodeConfig smallConfig = createConfig(new DeploymentOptions().setNodeMemory("3GiB"), 512, 32);
+    NodeConfig largeConfig = createConfig(new DeploymentOptions().setNodeMemory("40GiB"), 512, 32);
+
+    assertThat(NodeJvmOptions.createOptions(smallConfig))
+        .contains("-Xmx1024m", "-Xms1024m", "-XX:SoftMaxHeapSize=1024m");
+    assertThat(NodeJvmOptions.createOptions(largeConfig))
+        .contains("-Xmx13653m", "-Xms2048m", "-XX:SoftMaxHeapSize=8192m");
+  }
+
+  @Test
   void sizesNineNodesForTwoCoresAnd24GiB() {
     NodeConfig config = createConfig(new DeploymentOptions(), 24, 2);
 

@@ -10,8 +10,10 @@ import io.headwater.frontend.connection.ClientMetrics;
 import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.Futures;
+import io.headwater.runtime.HeapHugePages;
 import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.SystemClock;
+import io.headwater.runtime.ThreadScheduler;
 import io.headwater.security.NodeSecurity;
 import io.headwater.storage.NodeStore;
 import io.headwater.transport.ClusterVersionRange;
@@ -152,6 +154,7 @@ public final class Node implements AutoCloseable {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeThreads.confineProcess(config.node());
     ClassPreloader.initializeClasses();
+    HeapHugePages.startCollapsing(new ThreadScheduler("huge-pages", Node::haltProcess));
     Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopProcess, "shutdown"));
     Runnable stopAfterRemoval =
