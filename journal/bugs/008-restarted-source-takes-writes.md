@@ -43,7 +43,7 @@
   So the source has either promised, been paused for long enough to notice, or been running without links, which is the first row below.
 - **Tests.** `SourceRestartTest.formerSourceRunsNoOperationAfterASuspend` and `formerSourceAcknowledgesNoWriteAfterAPauseThatEndsWithAForcedPromotion`; all five cases failed before.
   With links that stayed up, pauses of 0.4 to 1.4 s lost nothing even before, because the probe waits for a connected site.
-- **Cost.** A forced promotion without the source takes 2 s longer. A forward step of the wall clock by 1.5 s counts as a pause. Reads keep the threshold of 5 s.
+- **Cost.** A forced promotion without the source takes 2 s longer. A forward step of the wall clock by 1.5 s counts as a pause. Reads kept the threshold of 5 s until [bug 800](800-read-after-short-pause.md).
 
 ## What remains
 
@@ -55,4 +55,3 @@
 | A cut-off source on older disks serves them | Impossible: it equals a source that lost power during a cut. |
 | A paused leader replies after `loss_window.end` | Impossible: the pause can follow any last check. |
 | A lost delete beyond the tombstone bound is not listed | Impossible in bounded space, since deletes must succeed in a cut. |
-| A former source answers reads until its first contact after a pause of 2 to 5 s | Open. The read gate would have to follow `PauseDetector`, as the barrier does. The values are those of a lagging sink, or lost writes. |

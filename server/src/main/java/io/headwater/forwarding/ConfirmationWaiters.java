@@ -6,7 +6,6 @@ import io.headwater.replication.LeaderView;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -104,15 +103,8 @@ final class ConfirmationWaiters {
    * Returns the sinks that hold every write that the site acknowledged before {@code waitNanos}.
    */
   private Set<String> listSinksOfSiteWait(Version position, long waitNanos) {
-    if (view.hasLostWrites() || view.isListingLostWrites()) {
-      return Set.of();
-    }
-    Set<String> sinkNames = new HashSet<>(view.listConfirmedSinks(position));
-    for (String site : view.getSinkNames()) {
-      if (!view.confirmUnchangedWrites(site, position, waitNanos)) {
-        sinkNames.remove(site);
-      }
-    }
-    return sinkNames;
+    return view.hasLostWrites() || view.isListingLostWrites()
+        ? Set.of()
+        : view.listConfirmedSinks(position, waitNanos);
   }
 }

@@ -195,6 +195,8 @@ final class RequestSender {
       if (request.executedCount > 0 && isQuarantined(batch)) {
         batch.onFailure(Failure.UNREPLICATED);
       } else {
+        // The reply does not tell whether the batch has changed anything.
+        view.getLeader().recordUnchangedWrite();
         batch.onSuccess(request.executedCount, request.requiredReplyBytes, request.position);
       }
       return true;

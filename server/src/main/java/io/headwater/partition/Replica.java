@@ -29,6 +29,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
 import io.headwater.runtime.Futures;
+import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.DamagedDataException;
@@ -106,6 +107,7 @@ public final class Replica implements ReadPipeline.Host {
       ReplicationStateFormat stateFormat,
       ServingGuard guard,
       Function<byte[], RestartReadGate.BarrierStatus> barrierStatus,
+      PauseDetector pauseDetector,
       Function<PartitionLeader, LeaderListener> listenerFactory) {
     this.partition = partition;
     this.store = store;
@@ -118,7 +120,8 @@ public final class Replica implements ReadPipeline.Host {
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
     this.prefetcher = new Prefetcher(store, scheduler);
-    this.restartGate = new RestartReadGate(barrierStatus, scheduler, context.clock());
+    this.restartGate =
+        new RestartReadGate(barrierStatus, pauseDetector, scheduler, context.clock());
     this.reads = new ReadPipeline(this, restartGate);
     this.header = StoreHeader.loadHeader(store);
     removedKeys.resetRemovals(header.state().purgedThrough());

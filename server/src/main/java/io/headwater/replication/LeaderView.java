@@ -13,6 +13,7 @@ import io.headwater.replication.state.Watermark;
 import io.headwater.replication.stream.GapTracker;
 import io.headwater.replication.stream.StreamSender;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -184,21 +185,27 @@ public final class LeaderView {
   }
 
   /**
-   * At the source, returns whether {@code site} is known to have followed it after each write
-   * before {@code beforeNanos} that left the partition at {@code position} without a change. If
-   * not, it asks that sink. A successor could otherwise have changed what such a write relied on.
+   * Like {@link #listConfirmedSinks(Version)}, but omits a sink unless it is known to have followed
+   * the source after each write before {@code beforeNanos} that left the partition at {@code
+   * position} without a change. A successor could otherwise have changed what such a write relied
+   * on. The source asks the sinks that it omits.
    */
-  public boolean confirmUnchangedWrites(String site, Version position, long beforeNanos) {
-    PartitionLeader leader = context.leader();
-    SinkTracker sink = findSink(site);
-    if (sink == null
-        || position.isAfter(leader.getUnchangedWritePosition())
-        || sink.getRecord().completePosition.isAfter(position)) {
-      return true;
+  public Set<String> listConfirmedSinks(Version position, long beforeNanos) {
+    Set<String> sinkNames = new HashSet<>(listConfirmedSinks(position));
+    if (position.isAfter(context.leader().getUnchangedWritePosition())) {
+      return sinkNames;
     }
-    long writeNanos = leader.getUnchangedWriteNanos();
-    return sink.getConfirmations()
-        .confirmContactAfter(writeNanos - beforeNanos < 0 ? writeNanos : beforeNanos);
+    long writeNanos = context.leader().getUnchangedWriteNanos(beforeNanos);
+    if (role.get() instanceof SinkRole sink && !sink.haveSinksFollowedAfter(position, writeNanos)) {
+      sinkNames.retainAll(Set.of(context.getConfig().siteName()));
+    }
+    for (String site : getSinkNames()) {
+      SinkTracker sink = findSink(site);
+      if (sink != null && !sink.getConfirmations().confirmContactAfter(position, writeNanos)) {
+        sinkNames.remove(site);
+      }
+    }
+    return sinkNames;
   }
 
   void runTick() {

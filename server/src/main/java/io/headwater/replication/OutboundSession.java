@@ -210,12 +210,12 @@ final class OutboundSession {
    * Returns the receiver of a position that holds every write acknowledged before the sink's latest
    * probe.
    */
-  Consumer<Version> prepareMark(SourceTime time) {
+  Consumer<Version> prepareMark(SourceTime time, boolean namesSinks) {
     StreamSender current = getStream();
     long probe = probeMillis;
     return current == null || probe < 0
         ? _ -> {}
-        : position -> current.addMark(position, probe, time);
+        : position -> current.addMark(position, probe, time, namesSinks);
   }
 
   void receiveMessage(Packet packet, SinkMessage message) {

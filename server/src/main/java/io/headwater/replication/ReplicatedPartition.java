@@ -66,7 +66,11 @@ public final class ReplicatedPartition implements ReplicationControl {
             new IncarnationGuard(partition, replicationContext.served(), replicaContext.clock()),
             state ->
                 RestartBarrier.getStatus(
-                    ReplicationStateReader.decodeState(state), startNanos, replicaContext.clock()),
+                    ReplicationStateReader.decodeState(state),
+                    startNanos,
+                    replicationContext.pauseDetector(),
+                    replicaContext.clock()),
+            replicationContext.pauseDetector(),
             leader -> {
               PartitionReplicator created =
                   new PartitionReplicator(

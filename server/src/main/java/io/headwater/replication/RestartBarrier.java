@@ -39,13 +39,13 @@ final class RestartBarrier {
   RestartBarrier(LeaderContext context, long replicaStartNanos) {
     this.context = context;
     lastTick = Watermark.readClock(context.getClock());
-    long resumeMillis =
-        context.getClock().getWallTimeMillis()
-            - context.site().pauseDetector().getTimeSinceResume().toMillis();
     long replicaStartMillis = convertStartTime(replicaStartNanos, context.getClock());
     releasePending =
         precedesOutage(
-            context.state(), Math.max(replicaStartMillis, resumeMillis), context.getClock());
+            context.state(),
+            replicaStartMillis,
+            context.site().pauseDetector(),
+            context.getClock());
     if (context.getDirective().remoteSites().isEmpty()) {
       // Without a sink to ask, reads need not wait for the first tick.
       runTick(List.of());
@@ -54,14 +54,14 @@ final class RestartBarrier {
 
   /** Returns what the applied {@code state} tells a replica about its leader's barrier. */
   static RestartReadGate.BarrierStatus getStatus(
-      ReplicationState state, long replicaStartNanos, Clock clock) {
+      ReplicationState state, long replicaStartNanos, PauseDetector pauseDetector, Clock clock) {
     if (state.source.activeMillis == 0) {
       return RestartReadGate.BarrierStatus.WAITING;
     }
     long replicaStartMillis = convertStartTime(replicaStartNanos, clock);
     boolean withoutSinks =
         state.source.sinks.isEmpty() && state.source.activeMillis >= replicaStartMillis;
-    return withoutSinks || !precedesOutage(state, replicaStartMillis, clock)
+    return withoutSinks || !precedesOutage(state, replicaStartMillis, pauseDetector, clock)
         ? RestartReadGate.BarrierStatus.RELEASED
         : RestartReadGate.BarrierStatus.UNKNOWN;
   }
@@ -72,11 +72,16 @@ final class RestartBarrier {
         - TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - startNanos);
   }
 
-  /** Returns whether no leader in {@code state} is known to have run since a restart or outage. */
+  /**
+   * Returns whether no leader in {@code state} is known to have run since a restart, pause or
+   * outage.
+   */
   private static boolean precedesOutage(
-      ReplicationState state, long replicaStartMillis, Clock clock) {
+      ReplicationState state, long replicaStartMillis, PauseDetector pauseDetector, Clock clock) {
     long activeMillis = state.source.activeMillis;
-    return activeMillis < replicaStartMillis
+    long resumeMillis =
+        Watermark.convertNanoTime(pauseDetector.getResumeNanos(), clock).wallMillis();
+    return activeMillis < Math.max(replicaStartMillis, resumeMillis)
         || Math.abs(clock.getWallTimeMillis() - activeMillis)
             >= RestartReadGate.MIN_OUTAGE.toMillis();
   }
@@ -91,6 +96,8 @@ final class RestartBarrier {
   }
 
   void runTick(Collection<SinkTracker> sinks) {
+    // Ends a pause before this tick reads its time, so that its checkpoint opens the read gates.
+    long _ = context.site().pauseDetector().getResumeNanos();
     Watermark now = Watermark.readClock(context.getClock());
     elapsed =
         elapsed.plusNanos(Math.min(now.nanos() - lastTick.nanos(), MAX_TICK_DURATION.toNanos()));
@@ -105,7 +112,7 @@ final class RestartBarrier {
       context.state().source.activeMillis = 0;
       return;
     }
-    context.state().source.activeMillis = context.getClock().getWallTimeMillis();
+    context.state().source.activeMillis = now.wallMillis();
     if (releasePending) {
       releasePending = false;
       // Even if all sinks have answered: older disks do not list a sink that was added later.

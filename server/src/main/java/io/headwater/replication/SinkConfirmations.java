@@ -33,11 +33,19 @@ final class SinkConfirmations implements ConfirmingSink {
     return contactProbes;
   }
 
-  /**
-   * Returns whether the sink has acknowledged a packet that was sent after {@code nanos}, and
-   * otherwise asks it to.
-   */
-  boolean confirmContactAfter(long nanos) {
+  /** Returns whether the sink has acknowledged a change after {@code position}. */
+  boolean hasPassed(Version position) {
+    OutboundSession session = sink.findSession();
+    SinkMessage.Ack ack = session == null ? null : session.getLastAck();
+    return sink.getRecord().completePosition.isAfter(position)
+        || (ack != null && ack.position().isAfter(position));
+  }
+
+  @Override
+  public boolean confirmContactAfter(Version position, long nanos) {
+    if (hasPassed(position)) {
+      return true;
+    }
     if (contactProbes.needsProbe(nanos)) {
       requestConfirmation();
     }

@@ -38,6 +38,13 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
   private Watermark completeThrough;
   private Version confirmedByAllSinks = Version.ZERO;
   private int confirmingSinksHash;
+
+  /**
+   * The times of the last two marks that named sinks. The last one vouches for the earlier time.
+   */
+  private @Nullable Watermark lastNamingTime;
+
+  private @Nullable Watermark contactTime;
   private long lastPacketNanos;
   private boolean resetSent;
 
@@ -194,14 +201,27 @@ final class SinkRole implements SiteRole, StreamReceiver.MarkListener {
         && !position.isAfter(confirmedByAllSinks);
   }
 
+  /**
+   * Returns whether the sinks of the last mark have followed the source after its unchanged writes
+   * before {@code nanos}, which left it at or before {@code position}.
+   */
+  boolean haveSinksFollowedAfter(Version position, long nanos) {
+    return confirmedByAllSinks.isAfter(position)
+        || (contactTime != null && contactTime.nanos() - nanos > 0);
+  }
+
   @Override
   public void setConfirmedByAllSinks(Version position) {
     confirmedByAllSinks = position;
   }
 
   @Override
-  public void setConfirmingSinks(int sinkSetHash) {
+  public void setConfirmingSinks(int sinkSetHash, Watermark time) {
     confirmingSinksHash = sinkSetHash;
+    if (sinkSetHash != SinkSets.computeHash(Set.of())) {
+      contactTime = lastNamingTime;
+      lastNamingTime = time;
+    }
   }
 
   ReplicationStatus.Progress getProgress(ReplicationState durable) {

@@ -331,10 +331,10 @@ final class SinkTracker {
    * Returns the receiver of a position that holds every write acknowledged before {@code time},
    * which is now.
    */
-  Consumer<Version> prepareMark(Watermark time) {
+  Consumer<Version> prepareMark(Watermark time, boolean namesSinks) {
     OutboundSession session = findSession();
     Consumer<Version> sessionReceiver =
-        session == null ? _ -> {} : session.prepareMark(context.readSourceTime());
+        session == null ? _ -> {} : session.prepareMark(context.readSourceTime(), namesSinks);
     return position -> {
       lag.addMark(position, time);
       sessionReceiver.accept(position);

@@ -42,6 +42,7 @@ final class SourceRole implements SiteRole {
   private final TombstonePurger purger;
   private final RestartBarrier restartBarrier;
   private final PendingWrites synchronousWrites;
+  private final UnchangedWriteRounds unchangedWrites;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
   private long lastCheckpointNanos;
@@ -52,6 +53,7 @@ final class SourceRole implements SiteRole {
     this.synchronousWrites = synchronousWrites;
     this.context = context;
     this.restartBarrier = restartBarrier;
+    this.unchangedWrites = new UnchangedWriteRounds(context);
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.lastMarkNanos = context.getNanoTime();
@@ -262,9 +264,9 @@ final class SourceRole implements SiteRole {
   private void requestMark() {
     lastMarkNanos = context.getNanoTime();
     Watermark time = Watermark.readClock(context.getClock());
-
+    boolean namesSinks = unchangedWrites.tryFinishRound(listConfirmations());
     List<Consumer<Version>> receivers =
-        sinks.values().stream().map(sink -> sink.prepareMark(time)).toList();
+        sinks.values().stream().map(sink -> sink.prepareMark(time, namesSinks)).toList();
     // Older disks lack writes that were acknowledged before now.
     if (!receivers.isEmpty() && !context.getReplica().isWithheld()) {
       context

@@ -12,35 +12,52 @@ public final class PauseDetector {
   public static final Duration MIN_PAUSE = Duration.ofMillis(1500);
 
   private final Clock clock;
-  private long lastTickNanos;
-  private long lastTickMillis;
-  private long lastResumeNanos;
+  private volatile long lastTickNanos;
+  private volatile long lastTickMillis;
+  private volatile long resumeNanos;
 
   public PauseDetector(Clock clock) {
     this.clock = clock;
     lastTickNanos = clock.getNanoTime();
     lastTickMillis = clock.getWallTimeMillis();
-    lastResumeNanos = lastTickNanos;
+    resumeNanos = lastTickNanos;
   }
 
   /** Call this several times per {@link #MIN_PAUSE}. */
   public synchronized void recordTick() {
     long nowNanos = clock.getNanoTime();
-    lastResumeNanos = findResumeNanos(nowNanos);
+    long nowMillis = clock.getWallTimeMillis();
+    if (followsGap(nowNanos, nowMillis)) {
+      resumeNanos = nowNanos;
+    }
     lastTickNanos = nowNanos;
-    lastTickMillis = clock.getWallTimeMillis();
+    lastTickMillis = nowMillis;
   }
 
-  /** Returns the time since the start of the process or the end of its last pause. */
-  public synchronized Duration getTimeSinceResume() {
-    long nowNanos = clock.getNanoTime();
-    return Duration.ofNanos(nowNanos - findResumeNanos(nowNanos));
+  /** Returns the time since {@link #getResumeNanos()}. */
+  public Duration getTimeSinceResume() {
+    long lastResumeNanos = getResumeNanos();
+    return Duration.ofNanos(clock.getNanoTime() - lastResumeNanos);
   }
 
-  private long findResumeNanos(long nowNanos) {
+  /**
+   * Returns the start of the process or the end of its last pause. The first thread that notices a
+   * pause ends it, so the result changes only with the next one.
+   */
+  public long getResumeNanos() {
+    return getResumeNanos(clock.getNanoTime(), clock.getWallTimeMillis());
+  }
+
+  /** Like {@link #getResumeNanos()}, for a caller that has just read both clocks. */
+  public long getResumeNanos(long nowNanos, long nowMillis) {
+    if (followsGap(nowNanos, nowMillis)) {
+      recordTick();
+    }
+    return resumeNanos;
+  }
+
+  private boolean followsGap(long nowNanos, long nowMillis) {
     return nowNanos - lastTickNanos >= MIN_PAUSE.toNanos()
-            || clock.getWallTimeMillis() - lastTickMillis >= MIN_PAUSE.toMillis()
-        ? nowNanos
-        : lastResumeNanos;
+        || nowMillis - lastTickMillis >= MIN_PAUSE.toMillis();
   }
 }

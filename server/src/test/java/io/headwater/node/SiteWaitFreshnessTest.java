@@ -4,6 +4,7 @@ import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.forwarding.SiteConfirmationQuery;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,44 @@ class SiteWaitFreshnessTest {
   }
 
   @Test
+  void sinkCountsNoPromotedSiteForAForwardedWriteThatChangedNothing() {
+    assertThat(forwardCommand("DEL session")).isEqualTo(":0");
+    sites.runForSeconds(2);
+    assertThat(listConfirmingSinks("c")).containsOnly("b", "c");
+
+    sites.cutSites("b");
+    assertThat(listConfirmingSinks("c")).as("without a further write").containsOnly("b", "c");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").forcePromotion(false, 0));
+    sites.writeKeys("b", "session=token");
+    assertThat(forwardCommand("DEL session")).isEqualTo(":0");
+
+    for (int count = 0; count < 10; count++) {
+      assertThat(listConfirmingSinks("c")).containsOnly("c");
+    }
+  }
+
+  @Test
+  void sinkCountsTheOthersDuringAStreamOfUnchangedWrites() {
+    sites.deployment.network.setLatency("a-1", "b-1", Duration.ofMillis(150), Duration.ZERO);
+    sites.runForSeconds(5);
+    for (int millis = 0; millis < 10_000; millis += 20) {
+      sites.deployment.simulator.schedule(
+          Duration.ofMillis(millis), () -> submitForwardedCommand("DEL session"));
+    }
+    sites.runForSeconds(2);
+
+    // As WAIT does, each repeated query states the age of the wait.
+    long startNanos = sites.deployment.simulator.getNanoTime();
+    Set<String> sinkNames = Set.of();
+    for (int count = 0; count < 4 && sinkNames.size() < 2; count++) {
+      long ageNanos = sites.deployment.simulator.getNanoTime() - startNanos;
+      sinkNames = listConfirmingSinks("c", Duration.ofNanos(ageNanos));
+    }
+
+    assertThat(sinkNames).containsOnly("b", "c");
+  }
+
+  @Test
   void sinkWithQuarantinedKeysIsNotCounted() {
     sites.cutSites("b");
     sites.writeKeys("a", "gold=100");
@@ -41,7 +80,21 @@ class SiteWaitFreshnessTest {
     assertThat(listConfirmingSinks("b")).containsOnly("a", "c");
   }
 
+  private String forwardCommand(String command) {
+    return sites.deployment.awaitResult(submitForwardedCommand(command).outcome);
+  }
+
+  private ForwardedCommands submitForwardedCommand(String command) {
+    var batch = new ForwardedCommands(command);
+    sites.deployment.getCore("c-1").getCrossSiteService().forwardBatch(0, batch);
+    return batch;
+  }
+
   private Set<String> listConfirmingSinks(String site) {
+    return listConfirmingSinks(site, Duration.ZERO);
+  }
+
+  private Set<String> listConfirmingSinks(String site, Duration waitAge) {
     return sites
         .deployment
         .awaitResult(
@@ -49,7 +102,8 @@ class SiteWaitFreshnessTest {
                 .deployment
                 .getCore(TakeoverScript.getNode(site))
                 .getCrossSiteService()
-                .awaitSiteConfirmations(new SiteConfirmationQuery(Map.of(), 2, 500)))
+                .awaitSiteConfirmations(
+                    new SiteConfirmationQuery(Map.of(), 2, 500, waitAge.toMillis())))
         .get(0)
         .confirmation()
         .sinkNames();

@@ -19,6 +19,7 @@ import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.runtime.HeapBudget;
+import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.Scheduler;
 import io.headwater.simulation.MemoryEngineProvider;
 import io.headwater.simulation.SimulatedDisk;
@@ -107,6 +108,7 @@ public final class PartitionHarness {
               _ -> true,
               (_, _, _) -> true,
               _ -> RestartReadGate.BarrierStatus.RELEASED,
+              new PauseDetector(process.getClock()),
               SourceListener::new);
       replica.startGroup(new Membership(nodeIds, List.of()));
     }

@@ -47,9 +47,9 @@ public final class PartitionLeader {
     return unchangedWritePosition;
   }
 
-  /** Returns the time of the last {@link #recordUnchangedWrite}. */
-  public long getUnchangedWriteNanos() {
-    return unchangedWriteNanos;
+  /** Returns the time of the last {@link #recordUnchangedWrite}, but at most {@code maxNanos}. */
+  public long getUnchangedWriteNanos(long maxNanos) {
+    return unchangedWriteNanos - maxNanos < 0 ? unchangedWriteNanos : maxNanos;
   }
 
   public ReplicaView getReplica() {

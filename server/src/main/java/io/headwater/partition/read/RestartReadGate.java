@@ -4,6 +4,7 @@ import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.StoreHeader;
 import io.headwater.partition.scheduling.ReadBarrier;
 import io.headwater.runtime.Clock;
+import io.headwater.runtime.PauseDetector;
 import io.headwater.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,9 +13,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the reads of a source replica that has restarted, or has applied nothing for {@link
- * #MIN_OUTAGE}, until it has applied the state of a leader that no longer waits for the sinks. A
- * sink may know that this site's data is outdated. Thread-safe.
+ * Delays the reads of a source replica that has restarted, was paused, or has applied nothing for
+ * {@link #MIN_OUTAGE}, until it has applied the state of a leader that no longer waits for the
+ * sinks. A sink may know that this site's data is outdated. Thread-safe.
  */
 public final class RestartReadGate {
   /** Exceeds the checkpoint interval and an election together. */
@@ -33,6 +34,7 @@ public final class RestartReadGate {
   }
 
   private final Function<byte[], BarrierStatus> barrierStatus;
+  private final PauseDetector pauseDetector;
   private final Scheduler scheduler;
   private final Clock clock;
   private final List<Runnable> delayedReads = new ArrayList<>();
@@ -51,11 +53,19 @@ public final class RestartReadGate {
   /** Whether the gate has timed out since {@link #lastUpdateNanos}. */
   private volatile boolean timedOut;
 
+  /** The end of the last pause that {@link #released} and {@link #timedOut} account for. */
+  private volatile long knownResumeNanos;
+
   /** Identifies the timer of the current {@link #delayedReads}. */
   private long timerNumber;
 
   public RestartReadGate(
-      Function<byte[], BarrierStatus> barrierStatus, Scheduler scheduler, Clock clock) {
+      Function<byte[], BarrierStatus> barrierStatus,
+      PauseDetector pauseDetector,
+      Scheduler scheduler,
+      Clock clock) {
+    this.pauseDetector = pauseDetector;
+    this.knownResumeNanos = pauseDetector.getResumeNanos();
     this.barrierStatus = barrierStatus;
     this.scheduler = scheduler;
     this.clock = clock;
@@ -64,11 +74,13 @@ public final class RestartReadGate {
   }
 
   boolean isClosed() {
-    // updateState writes these two fields in the opposite order.
-    if (!isOutdated(clock.getNanoTime()) && released) {
-      return false;
-    }
-    return !timedOut && getBarrierStatus() != BarrierStatus.RELEASED;
+    long nowNanos = clock.getNanoTime();
+    long nowMillis = clock.getWallTimeMillis();
+    // updateState writes the times after the flags.
+    boolean open =
+        knownResumeNanos == pauseDetector.getResumeNanos(nowNanos, nowMillis)
+            && ((!isOutdated(nowNanos, nowMillis) && released) || timedOut);
+    return !open && getBarrierStatus() != BarrierStatus.RELEASED;
   }
 
   /**
@@ -81,7 +93,9 @@ public final class RestartReadGate {
     }
     if (delayedReads.isEmpty()) {
       long number = timerNumber;
-      scheduler.execute(() -> scheduler.schedule(TIMEOUT, () -> handleTimeout(number)));
+      long resumeNanos = pauseDetector.getResumeNanos();
+      scheduler.execute(
+          () -> scheduler.schedule(TIMEOUT, () -> handleTimeout(number, resumeNanos)));
     }
     return delayedReads.add(retry);
   }
@@ -89,22 +103,26 @@ public final class RestartReadGate {
   /** Call this on the scheduler, before the {@link ReadBarrier} passes {@code header}. */
   public synchronized void updateState(StoreHeader header) {
     long nowNanos = clock.getNanoTime();
-    boolean wasReleased = released && !isOutdated(nowNanos);
+    long nowMillis = clock.getWallTimeMillis();
+    long resumeNanos = pauseDetector.getResumeNanos(nowNanos, nowMillis);
+    boolean wasReleased =
+        released && resumeNanos == knownResumeNanos && !isOutdated(nowNanos, nowMillis);
     boolean source = header.state().role() == PartitionRole.SOURCE;
     sourceHeader = source ? header : null;
     // Another role is inconclusive, because log replay may still reach the source role.
     released = wasReleased || (source && getBarrierStatus() == BarrierStatus.RELEASED);
-    lastUpdateNanos = nowNanos;
-    lastUpdateMillis = clock.getWallTimeMillis();
     timedOut = false;
+    lastUpdateNanos = nowNanos;
+    lastUpdateMillis = nowMillis;
+    knownResumeNanos = resumeNanos;
     if (!delayedReads.isEmpty() && !isClosed()) {
       retryReads();
     }
   }
 
-  private boolean isOutdated(long nowNanos) {
+  private boolean isOutdated(long nowNanos, long nowMillis) {
     return nowNanos - lastUpdateNanos >= MIN_OUTAGE.toNanos()
-        || clock.getWallTimeMillis() - lastUpdateMillis >= MIN_OUTAGE.toMillis();
+        || nowMillis - lastUpdateMillis >= MIN_OUTAGE.toMillis();
   }
 
   private BarrierStatus getBarrierStatus() {
@@ -112,14 +130,19 @@ public final class RestartReadGate {
     return header == null ? BarrierStatus.RELEASED : barrierStatus.apply(header.replicationState());
   }
 
-  /** While the leader waits, the retry fails a read only if the partition has lost that leader. */
-  private synchronized void handleTimeout(long number) {
+  /**
+   * While the leader waits, the retry fails a read only if the partition has lost that leader. A
+   * timer that began before the last pause opens nothing.
+   */
+  private synchronized void handleTimeout(long number, long resumeNanos) {
     if (number != timerNumber) {
       return;
     }
-    if (getBarrierStatus() != BarrierStatus.WAITING) {
+    if (resumeNanos == pauseDetector.getResumeNanos()
+        && getBarrierStatus() != BarrierStatus.WAITING) {
       released = true;
       timedOut = true;
+      knownResumeNanos = resumeNanos;
     }
     retryReads();
   }

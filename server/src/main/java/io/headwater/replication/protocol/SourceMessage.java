@@ -107,7 +107,9 @@ public sealed interface SourceMessage extends Message {
    * @param confirmedDistance how many changes earlier all sinks were complete, plus one; 0 if
    *     unknown
    * @param confirmingSinksHash identifies those sinks by {@code SinkSets.computeHash}, because the
-   *     receiver may already know a newer one; that of the empty set if the distance is unknown
+   *     receiver may already know a newer one; that of the empty set if the distance is unknown, or
+   *     if a sink may have missed a write without a change that preceded the last mark with another
+   *     hash
    * @param sourceMillis the stream also holds every write acknowledged before this time on the
    *     source's clock
    * @param backwardStepMillis see {@link SourceTime}

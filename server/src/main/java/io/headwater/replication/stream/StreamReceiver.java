@@ -32,8 +32,8 @@ public final class StreamReceiver {
 
     void setConfirmedByAllSinks(Version position);
 
-    /** See {@link SourceMessage.Mark#confirmingSinksHash}. */
-    void setConfirmingSinks(int sinkSetHash);
+    /** See {@link SourceMessage.Mark#confirmingSinksHash}. The mark follows {@code time}. */
+    void setConfirmingSinks(int sinkSetHash, Watermark time);
   }
 
   private final LeaderContext context;
@@ -113,13 +113,13 @@ public final class StreamReceiver {
 
   private void evaluateMark(SourceMessage.Mark mark) {
     Version position = context.getPendingState().getState().position();
-    listener.setConfirmingSinks(mark.confirmingSinksHash());
     state.sink.lastMarkTime =
         new SourceTime(
             position.epoch(), mark.sourceMillis(), mark.backwardStepMillis(), mark.clockId());
     Watermark time =
         Watermark.convertNanoTime(
             openNanos + TimeUnit.MILLISECONDS.toNanos(mark.probeMillis()), context.getClock());
+    listener.setConfirmingSinks(mark.confirmingSinksHash(), time);
     if (mark.periods() != null) {
       History known = state.history;
       state.history = known.mergePeriods(mark.periods());

@@ -58,7 +58,8 @@ public final class StreamSender implements RepairStream {
     }
   }
 
-  private record PendingMark(Version position, long probeMillis, SourceTime time) {}
+  private record PendingMark(
+      Version position, long probeMillis, SourceTime time, boolean namesSinks) {}
 
   private final LeaderContext context;
   private final SendWindow window;
@@ -133,11 +134,12 @@ public final class StreamSender implements RepairStream {
     return insertions.getLast();
   }
 
-  public void addMark(Version position, long probeMillis, SourceTime time) {
+  /** See {@link SourceMessage.Mark#confirmingSinksHash} for {@code namesSinks}. */
+  public void addMark(Version position, long probeMillis, SourceTime time, boolean namesSinks) {
     if (marks.size() == MAX_MARKS) {
       marks.removeLast();
     }
-    marks.add(new PendingMark(position, probeMillis, time));
+    marks.add(new PendingMark(position, probeMillis, time, namesSinks));
   }
 
   @Override
@@ -315,7 +317,9 @@ public final class StreamSender implements RepairStream {
         reached.probeMillis,
         known ? sentPosition.sequence() - confirmed.sequence() + 1 : 0,
         SinkSets.computeHash(
-            known ? SinkSets.listCompleteSinks(context.state(), confirmed) : Set.of()),
+            known && reached.namesSinks
+                ? SinkSets.listCompleteSinks(context.state(), confirmed)
+                : Set.of()),
         reached.time.wallMillis(),
         reached.time.backwardStepMillis(),
         reached.time.clockId(),

@@ -19,6 +19,12 @@ public interface ConfirmingSink {
    */
   boolean hasConfirmed(long groups, Version position);
 
+  /**
+   * Returns whether it is known to have followed this source after {@code nanos}, when the
+   * partition was at {@code position}. If not, it is asked.
+   */
+  boolean confirmContactAfter(Version position, long nanos);
+
   /** Sends the applied changes, and has them acknowledged, without waiting for any batch. */
   void requestConfirmation();
 

@@ -39,13 +39,17 @@ public final class PendingWrites {
     final Version end;
     final long epoch;
 
+    /** When a write that has changed nothing ran; null for any other. */
+    final @Nullable Long unchangedNanos;
+
     /**
      * Never set in a later epoch, whose sinks reach {@code end} even if its fork has dropped the
      * write.
      */
     volatile boolean confirmed;
 
-    Write(long groups, Version start, Version end, long epoch) {
+    Write(long groups, Version start, Version end, long epoch, @Nullable Long unchangedNanos) {
+      this.unchangedNanos = unchangedNanos;
       this.epoch = epoch;
       this.groups = groups;
       this.start = start;
@@ -108,7 +112,8 @@ public final class PendingWrites {
               SlotGroups.createMask(group),
               storedState.confirmedThrough(),
               getPosition(),
-              snapshot.epoch));
+              snapshot.epoch,
+              /* unchangedNanos= */ null));
     }
   }
 
@@ -130,7 +135,10 @@ public final class PendingWrites {
     if (draining) {
       return Failure.UNAVAILABLE;
     }
-    if (hasEnoughSinks(sink -> sink.isCurrent(groups))) {
+    // The next leader could not tell this write from the fork, which one sink confirms.
+    boolean awaitsFork =
+        state.isForkUnconfirmed() && context.getConfig().synchronousKeys().getSinkCount() > 1;
+    if (!awaitsFork && hasEnoughSinks(sink -> sink.isCurrent(groups))) {
       return writes.size() < MAX_WRITE_COUNT ? null : Failure.OVERLOADED;
     }
     sinks.get().forEach(sink -> sink.prioritizeRepair(groups));
@@ -160,7 +168,13 @@ public final class PendingWrites {
 
   /** Adds a write that the leader's current entry contains. */
   Write addWrite(long groups, Version start, Version end) {
-    var write = new Write(groups, start, end, context.state().epoch);
+    var write =
+        new Write(
+            groups,
+            start,
+            end,
+            context.state().epoch,
+            start.equals(end) ? context.getNanoTime() : null);
     writes.add(write);
     unrequestedEnds.add(end);
     SynchronousState state = context.state().synchronous;
@@ -223,10 +237,10 @@ public final class PendingWrites {
     int initialCount = writes.size();
     for (Iterator<Write> iterator = writes.iterator(); iterator.hasNext(); ) {
       Write write = iterator.next();
-      if (!hasEnoughSinks(write, sink -> sink.hasConfirmed(SlotGroups.NONE, write.end))) {
+      if (!hasEnoughSinks(write, sink -> hasConfirmed(sink, write, SlotGroups.NONE))) {
         break;
       }
-      if (hasEnoughSinks(write, sink -> sink.hasConfirmed(write.groups, write.end))) {
+      if (hasEnoughSinks(write, sink -> hasConfirmed(sink, write, write.groups))) {
         write.confirmed = write.epoch == context.state().epoch;
         iterator.remove();
       }
@@ -235,6 +249,16 @@ public final class PendingWrites {
       recomputeState();
       onConfirmed.run();
     }
+  }
+
+  /**
+   * The sink may have confirmed the position of an unchanged write before that write, and have
+   * promised a successor since.
+   */
+  private static boolean hasConfirmed(ConfirmingSink sink, Write write, long groups) {
+    return sink.hasConfirmed(groups, write.end)
+        && (write.unchangedNanos == null
+            || sink.confirmContactAfter(write.end, write.unchangedNanos));
   }
 
   /**

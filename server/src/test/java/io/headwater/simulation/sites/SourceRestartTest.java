@@ -130,6 +130,69 @@ final class SourceRestartTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, true, false", "3, true, false", "3, false, false", "3, true, true"})
+  void formerSourceAnswersNoReadAfterAPauseOfTwoSeconds(
+      int nodeCount, boolean leaderResumes, boolean suspended) {
+    var sites = ScriptedSites.startSites(nodeCount);
+    sites.deployment.setLatency(sites.siteA, sites.siteB, 150);
+    sites.deployment.setLatency(sites.siteA, sites.siteC, 150);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    sites.isolateSite(sites.siteA);
+    // With an unreplicated write, the former source answers no read until it has rejoined.
+    sites.writeKey(sites.siteA, sites.getKey(0));
+    sites.siteA.nodes.forEach(node -> node.process.pause());
+    var promotion = sites.deployment.operator.promoteSite(sites.siteB, 0);
+    sites.runForSeconds(2);
+    assertThat(promotion).isCompleted();
+    sites.deployment.packets.filter =
+        (_, target, _, message) -> target == sites.siteA && message instanceof SourceMessage.Start;
+
+    sites.deployment.network.healAll();
+    for (SiteNode node : sites.siteA.nodes) {
+      if (suspended) {
+        node.process.resumeAfterSuspend(Duration.ofSeconds(2));
+      } else if (leaderResumes || !node.equals(leader)) {
+        node.process.resume();
+      }
+    }
+
+    assertNoOperationSucceeds(sites, Kind.READ);
+  }
+
+  /** The former source has no lost write, so it serves reads as a sink once it is fenced. */
+  @Test
+  void drainedFormerSourceAnswersNoReadAsTheSourceAfterAPause() {
+    var sites = ScriptedSites.startSites(1);
+    SiteNode source = sites.findLeader(sites.siteA);
+    source.process.pause();
+    sites.isolateSite(sites.siteA);
+    sites.promoteSite(sites.siteB, 0);
+    sites.writeKey(sites.siteB, sites.getKey(0));
+    sites.runForSeconds(2);
+    sites.deployment.network.healAll();
+    source.process.resume();
+
+    sites.tryOperation(source, Kind.READ, sites.getKey(0));
+
+    assertThat(sites.getLog(sites.siteA).isSource()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1.4", "3, 1.4", "1, 2.0", "3, 2.0"})
+  void resumedSourceAnswersReadsAfterOneHandshake(int nodeCount, double pauseSeconds) {
+    var sites = ScriptedSites.startSites(nodeCount);
+    sites.siteA.nodes.forEach(node -> node.process.pause());
+    sites.runForSeconds(pauseSeconds);
+    sites.siteA.nodes.forEach(node -> node.process.resume());
+    long startNanos = sites.deployment.simulator.getNanoTime();
+
+    sites.readKey(sites.siteA, sites.getKey(0));
+
+    assertThat(Duration.ofNanos(sites.deployment.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(900));
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "1, false, false",
     "1, false, true",

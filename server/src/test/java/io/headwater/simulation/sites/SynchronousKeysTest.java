@@ -198,10 +198,7 @@ final class SynchronousKeysTest {
     sites.writeKey(sites.siteA, otherPurchase);
     sites.isolateSite(sites.siteB);
     sites.runForSeconds(1);
-    deployment.history.partitions.getFirst().keys.stream()
-        .filter(
-            key -> key.bank == null && !deployment.history.synchronousWrites.mayRefuseWrite(key))
-        .forEach(key -> sites.writeKey(sites.siteA, key));
+    writeOrdinaryKeys(sites.siteA);
     List<LeafRange> checkedRanges = new ArrayList<>();
     deployment.packets.filter =
         (_, _, _, message) -> {
@@ -380,6 +377,57 @@ final class SynchronousKeysTest {
     assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(writeId);
   }
 
+  /** Both sinks have the write's group before either has the whole fork. */
+  @Test
+  void newLeaderDoesNotConfirmAWriteWithTheOneSinkOfAFork() {
+    startSites(
+        RunParameters.createDefault(3, 1, 400).withBounds(1024, RunParameters.LARGE_BOUND), 2);
+    int confirmedId = sites.writeKey(sites.siteA, purchase);
+    sites.runForSeconds(2);
+    sites.isolateSite(sites.siteA);
+    sites.dropMessages(sites.siteC, SourceMessage.Start.class);
+    sites.promoteSite(sites.siteB, 0);
+    writeOrdinaryKeys(sites.siteB);
+    int firstGroup = sites.getFirstGroupKey().key.getSlotGroup();
+    deployment.packets.filter =
+        (_, _, _, message) ->
+            message instanceof SourceMessage.Check check
+                && check.range().getFirstSlotGroup() <= firstGroup
+                && check.range().getEndSlotGroup() <= purchase.key.getSlotGroup();
+    deployment.network.healAll();
+    SiteNode leader = sites.findLeader(sites.siteB);
+    for (int count = 0;
+        count < 1000 && Values.getWriteId(purchase.getRecord(sites.siteB)) == confirmedId;
+        count++) {
+      deployment.clients.submitOperation(leader, Kind.UPDATE, List.of(purchase));
+      sites.runForSeconds(0.015);
+    }
+    sites.isolateSite(sites.siteA);
+    leader.killProcess();
+    sites.deliverAllMessages();
+    sites.runForSeconds(15);
+
+    assertThat(Values.getWriteId(purchase.getRecord(sites.siteA))).isEqualTo(confirmedId);
+    assertThat(sites.readKey(sites.siteB, purchase)).isEqualTo(confirmedId);
+    deployment.network.healAll();
+    sites.writeKey(sites.siteB, purchase);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 80", "2, 150"})
+  void unchangedWriteNeedsALaterAcknowledgement(int sinkCount, int roundTripMillis) {
+    startSites(1, sinkCount);
+    sites.writeKey(sites.siteA, purchase);
+    sites.runForSeconds(1);
+    ClientOperation write = runAtSource(Kind.NO_OP, purchase);
+    assertThat(write.succeeded).isTrue();
+
+    deployment.isolateSite(sites.siteA);
+
+    assertThat(runAtSource(Kind.NO_OP, purchase).failure).isEqualTo(Failure.UNCONFIRMED_WRITE);
+    assertThat(getMillis(write)).isBetween((double) roundTripMillis, roundTripMillis + 20.0);
+  }
+
   @Test
   void formerSourceOfTwoSitesNeedsForceToContinueAWriteThatItsSuccessorHasDropped() {
     ClientOperation write = promoteOnlySinkAfterUnconfirmedWrite();
@@ -423,6 +471,13 @@ final class SynchronousKeysTest {
     ordinaryKey = sites.getKey(0);
     purchase = sites.getKey(1);
     otherPurchase = sites.getKey(2);
+  }
+
+  private void writeOrdinaryKeys(Site source) {
+    deployment.history.partitions.getFirst().keys.stream()
+        .filter(
+            key -> key.bank == null && !deployment.history.synchronousWrites.mayRefuseWrite(key))
+        .forEach(key -> sites.writeKey(source, key));
   }
 
   private void assertUnreadableAtAllReplicas() {

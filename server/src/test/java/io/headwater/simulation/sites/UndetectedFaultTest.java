@@ -39,23 +39,6 @@ final class UndetectedFaultTest {
   }
 
   @Test
-  void formerSourceReturnsNoOutdatedValueAfterAPauseOfThreeSeconds() {
-    var sites = ScriptedSites.startSites(1);
-    SiteNode source = sites.findLeader(sites.siteA);
-    source.process.pause();
-    sites.isolateSite(sites.siteA);
-    sites.promoteSite(sites.siteB, 0);
-    sites.writeKey(sites.siteB, sites.getKey(0));
-    sites.deployment.network.healAll();
-    source.process.resume();
-
-    ClientOperation read = sites.tryOperation(source, Kind.READ, sites.getKey(0));
-
-    assertStillFails(
-        8, "outdated read", () -> assertThat(read.succeeded).as("outdated read").isFalse());
-  }
-
-  @Test
   void pausedLeaderAcknowledgesNoLostWriteAfterTheWindow() {
     // An identical run gives the time of the reply, so that the pause can directly precede it.
     var reference = ScriptedSites.startSites(3);
