@@ -200,8 +200,6 @@ public final class NodeCore implements KeyValueService {
                 resources.siteMarker().getServedIncarnations(),
                 stallMonitor.getPauseDetector(),
                 controlPlane.getWriteLease()));
-    links.exchangeOverloadReports(
-        resources.backgroundExecutor(), partition -> findPartition(partition) != null);
     mesh.listen(config.node().listenAddresses().peer().toString());
     links.listen(config.node().listenAddresses().link().toString());
     controlPlane.start();

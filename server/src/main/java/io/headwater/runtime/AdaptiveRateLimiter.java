@@ -6,7 +6,9 @@ import io.headwater.runtime.ThrottledBackgroundExecutor.Limits;
  * A byte rate limit that takes idle resources and yields to foreground requests
  * (journal/decisions/catch-up-control.md). Requests are <i>slow</i> above both the target latency
  * and their baseline, which is their latency without background work. A lower rate cannot improve
- * on that baseline, and would only prolong the work. Thread-safe.
+ * on that baseline, and would only prolong the work. The minimum rate holds at any latency: a
+ * catch-up ends with its slowest node, and a large site always has one that is slow for another
+ * reason (journal/decisions/repair-pace.md). Thread-safe.
  */
 final class AdaptiveRateLimiter {
   static final long ADJUSTMENT_PERIOD_MILLIS = 100;
@@ -24,32 +26,7 @@ final class AdaptiveRateLimiter {
   /** Requests are very slow above this multiple of the latency at which they are slow. */
   private static final double VERY_SLOW_MULTIPLE = 1.25;
 
-  /**
-   * On saturated resources, a catch-up keeps this share of the minimum rate. It ends with its
-   * slowest node, and a large site always has one that is slow for another reason.
-   */
-  private static final double SATURATED_SHARE = 0.5;
-
-  /** It keeps only this share if the saturation lasts and the baseline is healthy. */
-  private static final double LOWEST_SHARE = 0.125;
-
-  /** A saturation lasts if it covers most of about this many periods. */
-  private static final int SATURATION_PERIOD_COUNT = 10;
-
   private static final double MAX_LATENCY_PER_BASELINE = 1.5;
-
-  /**
-   * A node whose baseline exceeds this multiple of the target is slow for another reason, such as
-   * steal time. Like any slow minority, it must not delay the other nodes of its site.
-   */
-  private static final int MAX_HEALTHY_MULTIPLE = 3;
-
-  /**
-   * Above this multiple of the target, requests are slow whatever their baseline, and the node
-   * counts as saturated. Its queues are then full, so more work lowers its throughput instead of
-   * raising its latency.
-   */
-  private static final int OVERLOAD_MULTIPLE = 50;
 
   /** Background work counts as idle below this share of the minimum rate. */
   private static final double IDLE_SHARE = 0.25;
@@ -73,16 +50,12 @@ final class AdaptiveRateLimiter {
   private double bytesPerSecond;
   private double measuredBytesPerSecond;
   private double meanTaskBytes;
-  private double saturatedPeriodShare;
   private long nextStartNanos;
   private long periodStartNanos;
   private long periodBytes;
   private long periodCount;
   private long latencyNanos;
   private int busySampleCount;
-  private boolean catchingUp;
-  private boolean overloaded;
-  private boolean followerOverloaded;
 
   AdaptiveRateLimiter(Limits limits, Clock clock) {
     this.limits = limits;
@@ -114,10 +87,10 @@ final class AdaptiveRateLimiter {
    * Records that a task has read {@code byteCount} bytes.
    *
    * @param advanceNanos the result of its {@link #tryStartTask}
-   * @param catchUp whether it may be slowed below the minimum rate
    */
-  synchronized void finishTask(long advanceNanos, long byteCount, boolean catchUp) {
-    delayNextStart(recordBytes(byteCount, catchUp) - advanceNanos);
+  synchronized void finishTask(long advanceNanos, long byteCount) {
+    periodBytes += byteCount;
+    delayNextStart((long) (byteCount * 1e9 / bytesPerSecond) - advanceNanos);
     if (byteCount > 0) {
       meanTaskBytes += (byteCount - meanTaskBytes) / 8;
     }
@@ -136,27 +109,9 @@ final class AdaptiveRateLimiter {
     return latencyNanos > 2 * limits.targetReadLatency().toNanos() && latencyNanos > getSlowNanos();
   }
 
-  /** See {@link BackgroundExecutor#isOverloaded}. */
-  synchronized boolean isOverloaded() {
-    return overloaded;
-  }
-
-  /** Makes the next adjustment treat this node as overloaded. */
-  synchronized void yieldToFollower() {
-    followerOverloaded = true;
-  }
-
-  /** Returns the time that {@code byteCount} takes at the current rate. */
-  private long recordBytes(long byteCount, boolean catchUp) {
-    double rate = catchUp ? bytesPerSecond : Math.max(bytesPerSecond, getMinBytesPerSecond());
-    periodBytes += byteCount;
-    catchingUp = byteCount > 0 ? catchUp : catchingUp;
-    return (long) (byteCount * 1e9 / rate);
-  }
-
   /** Returns whether the next {@link #finishPeriod} depends on the saturation. */
-  synchronized boolean needsSaturation(long periodLatencyNanos) {
-    return isWorking() || periodLatencyNanos > getSlowNanos();
+  synchronized boolean needsSaturation() {
+    return isWorking();
   }
 
   /**
@@ -170,27 +125,12 @@ final class AdaptiveRateLimiter {
     double periodRate = periodBytes * 1e9 / Math.max(1, nowNanos - periodStartNanos);
     measuredBytesPerSecond += (periodRate - measuredBytesPerSecond) / 3;
     latencyNanos = periodLatencyNanos;
-    boolean probing = baseline.isProbing();
-    double previousSlowNanos = getSlowNanos();
-    baseline.recordPeriod(latencyNanos);
-    saturatedPeriodShare += ((saturated ? 1 : 0) - saturatedPeriodShare) / SATURATION_PERIOD_COUNT;
-    overloaded =
-        saturated
-            && latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
-            && isYieldingUseful(baseline.getLastMeasuredNanos());
-    if (!probing && isWorking()) {
-      adjustRate(
-          saturated || followerOverloaded || latencyNanos > getOverloadNanos(),
-          Math.max(periodRate, measuredBytesPerSecond));
-    } else if (getSlowNanos() > MAX_LATENCY_PER_BASELINE * previousSlowNanos
-        && latencyNanos <= getSlowNanos()) {
-      // The probe has shown that the work did not cause the slow requests.
-      bytesPerSecond = getMinBytesPerSecond();
+    if (isWorking()) {
+      adjustRate(saturated, Math.max(periodRate, measuredBytesPerSecond));
     }
     if (++periodCount % PERIODS_PER_BASELINE_SAMPLE == 0) {
       sampleBaseline();
     }
-    followerOverloaded = false;
     periodStartNanos = nowNanos;
     periodBytes = 0;
   }
@@ -199,24 +139,10 @@ final class AdaptiveRateLimiter {
     return periodBytes > 0 || getDelayNanos() > 0;
   }
 
-  /** Returns whether requests lack resources, and would meet their target with more. */
-  private boolean isYieldingUseful(long baselineNanos) {
-    return saturatedPeriodShare > 0.5 && isHealthy(baselineNanos);
-  }
-
-  private boolean isHealthy(long baselineNanos) {
-    return baselineNanos <= MAX_HEALTHY_MULTIPLE * limits.targetReadLatency().toNanos();
-  }
-
   private double getSlowNanos() {
-    return Math.clamp(
+    return Math.max(
         MAX_LATENCY_PER_BASELINE * baseline.getNanos(),
-        (double) limits.targetReadLatency().toNanos(),
-        getOverloadNanos());
-  }
-
-  private double getOverloadNanos() {
-    return (double) OVERLOAD_MULTIPLE * limits.targetReadLatency().toNanos();
+        (double) limits.targetReadLatency().toNanos());
   }
 
   private double getMinBytesPerSecond() {
@@ -227,36 +153,13 @@ final class AdaptiveRateLimiter {
   private void adjustRate(boolean saturated, double usedBytesPerSecond) {
     Factors factors = saturated ? SATURATED_FACTORS : IDLE_FACTORS;
     double factor =
-        followerOverloaded || latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
+        latencyNanos > VERY_SLOW_MULTIPLE * getSlowNanos()
             ? factors.verySlow
             : latencyNanos > getSlowNanos() ? factors.slow : factors.fast;
     // A limit above the used rate restrains nothing, so a decrease starts from the lower one.
     double rate =
         factor * (factor < 1 ? Math.min(bytesPerSecond, usedBytesPerSecond) : bytesPerSecond);
-    double lowestRate = LOWEST_SHARE * (double) limits.minBytesPerSecond();
-    double floorRate = (saturated ? SATURATED_SHARE : 1) * getMinBytesPerSecond();
-    if (saturated && isYieldingUseful(baseline.getNanos())) {
-      floorRate = lowestRate;
-    }
-    if (catchingUp && saturated && latencyNanos > getSlowNanos() && allowsProbe(floorRate)) {
-      baseline.startProbe();
-    }
-    // A jump back to the floor would saturate the node again.
-    double minRate = Math.min(floorRate, IDLE_FACTORS.slow * bytesPerSecond);
-    bytesPerSecond = Math.clamp(rate, minRate, (double) limits.maxBytesPerSecond());
-  }
-
-  /**
-   * Returns whether the rate is at {@code floorRate}, and a new baseline could raise it. A healthy
-   * baseline is replaced only at the lowest rate, or it would include the effect of the work.
-   */
-  private boolean allowsProbe(double floorRate) {
-    boolean atFloor =
-        bytesPerSecond <= floorRate && IDLE_FACTORS.slow * bytesPerSecond >= floorRate;
-    return atFloor
-        && (isHealthy(baseline.getNanos())
-            ? isYieldingUseful(baseline.getNanos())
-            : latencyNanos <= getOverloadNanos());
+    bytesPerSecond = Math.clamp(rate, getMinBytesPerSecond(), (double) limits.maxBytesPerSecond());
   }
 
   private void sampleBaseline() {
@@ -267,7 +170,6 @@ final class AdaptiveRateLimiter {
     baseline.addSample(latencyNanos, idle);
     busySampleCount = Math.clamp(busySampleCount + (idle ? -1L : 1L), 0, SLOW_START_SAMPLE_COUNT);
     if (busySampleCount == 0) {
-      baseline.resetProbes();
       bytesPerSecond =
           latencyNanos > 0 ? getMinBytesPerSecond() : (double) limits.maxBytesPerSecond();
     }

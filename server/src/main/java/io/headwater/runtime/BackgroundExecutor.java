@@ -19,27 +19,8 @@ public interface BackgroundExecutor {
     submit(task);
   }
 
-  /**
-   * Like {@link #submit}, for the catch-up of a sink. It slows down further while requests wait for
-   * saturated CPUs or disks.
-   */
-  default void submitCatchUp(LongSupplier task) {
-    submit(task);
-  }
-
-  /**
-   * Returns whether this node's requests are very slow while its CPUs or disk are saturated, and
-   * would be fast without background work.
-   */
-  default boolean isOverloaded() {
-    return false;
-  }
-
   /** Returns whether a task that is submitted now would wait for the rate limit. */
   default boolean isThrottling() {
     return false;
   }
-
-  /** Slows background work, because a node that applies this node's entries is overloaded. */
-  default void yieldToFollower() {}
 }

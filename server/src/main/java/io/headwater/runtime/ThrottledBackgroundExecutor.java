@@ -21,8 +21,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
    * The range of the rate limit, and the latency that steers it.
    *
    * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work
-   *     finishes. A catch-up on saturated resources keeps half of it, or an eighth while that makes
-   *     reads fast.
+   *     finishes
    * @param targetReadLatency the foreground read latency above which the rate falls
    */
   public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {
@@ -92,17 +91,14 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   @Override
   public void submit(LongSupplier task) {
-    enqueueRead(task, /* catchUp= */ false);
-  }
-
-  @Override
-  public void submitCatchUp(LongSupplier task) {
-    enqueueRead(task, /* catchUp= */ true);
-  }
-
-  @Override
-  public boolean isOverloaded() {
-    return limiter.isOverloaded();
+    enqueueTask(
+        () -> {
+          long byteCount = task.getAsLong();
+          if (byteCount > 0) {
+            lastReadNanos = System.nanoTime();
+          }
+          return byteCount;
+        });
   }
 
   @Override
@@ -111,15 +107,10 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   }
 
   @Override
-  public void yieldToFollower() {
-    limiter.yieldToFollower();
-  }
-
-  @Override
   public void submitDeferrable(LongSupplier task) {
     long nowNanos = System.nanoTime();
     if (nowNanos - lastReadNanos >= DEFERRAL_NANOS && !limiter.isLatencyCritical()) {
-      enqueueTask(task, /* catchUp= */ false);
+      enqueueTask(task);
       return;
     }
     long startNanos =
@@ -127,7 +118,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
             lastNanos -> Math.max(lastNanos, nowNanos) + DEFERRAL_NANOS);
     var _ =
         timer.schedule(
-            () -> enqueueTask(task, /* catchUp= */ false),
+            () -> enqueueTask(task),
             startNanos - nowNanos,
             TimeUnit.NANOSECONDS);
   }
@@ -146,35 +137,23 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   private void finishPeriod(LongSupplier latencyNanos, BooleanSupplier saturated) {
     try {
-      long nanos = latencyNanos.getAsLong();
-      limiter.finishPeriod(nanos, limiter.needsSaturation(nanos) && saturated.getAsBoolean());
+      limiter.finishPeriod(
+          latencyNanos.getAsLong(), limiter.needsSaturation() && saturated.getAsBoolean());
     } catch (RuntimeException failure) {
       fatalErrorHandler.accept(failure);
     }
   }
 
-  private void enqueueRead(LongSupplier task, boolean catchUp) {
-    enqueueTask(
-        () -> {
-          long byteCount = task.getAsLong();
-          if (byteCount > 0) {
-            lastReadNanos = System.nanoTime();
-          }
-          return byteCount;
-        },
-        catchUp);
+  private void enqueueTask(LongSupplier task) {
+    threads.execute(() -> runThrottled(task));
   }
 
-  private void enqueueTask(LongSupplier task, boolean catchUp) {
-    threads.execute(() -> runThrottled(task, catchUp));
-  }
-
-  private void runThrottled(LongSupplier task, boolean catchUp) {
+  private void runThrottled(LongSupplier task) {
     while (!threads.isShutdown()) {
       long advanceNanos = limiter.tryStartTask();
       if (advanceNanos >= 0) {
         try {
-          RequestBudget.runTask(() -> limiter.finishTask(advanceNanos, task.getAsLong(), catchUp));
+          RequestBudget.runTask(() -> limiter.finishTask(advanceNanos, task.getAsLong()));
         } catch (Throwable failure) {
           fatalErrorHandler.accept(failure);
         }

@@ -95,12 +95,12 @@ class AdaptiveRateLimiterTest {
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
 
     saturated = true;
-    runSeconds(3, 5, true);
-    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
+    runSeconds(15, 5, true);
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
 
   @Test
-  void catchUpContinuesIfRequestsStaySlowAtItsLowestRate() {
+  void catchUpContinuesIfRequestsStaySlowAtTheMinimumRate() {
     runSeconds(60, 2, false);
     saturated = true;
 
@@ -118,31 +118,17 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
-  void catchUpYieldsAgainOnceItIsTheOnlyCauseOfSlowRequests() {
-    runSeconds(60, 2, false);
-    saturated = true;
-    measureMeanRate(5, _ -> 30);
-    IntUnaryOperator latencyByRate = rate -> rate > LINK_RATE / 2 ? 30 : 2;
-    measureMeanRate(10, latencyByRate);
-
-    assertThat(measureMeanRate(60, latencyByRate)).isLessThan(LINK_RATE / 2.0);
-  }
-
-  @Test
   void fastRequestsKeepTheRateOnSaturatedResources() {
     saturated = true;
     runSeconds(60, 2, false);
     runSeconds(10, 2, true);
 
     assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
-    assertThat(limiter.isOverloaded()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void firstDecreaseHalvesTheUsedRateAndNotTheLimit(boolean lastingSaturation) {
+  @Test
+  void firstDecreaseHalvesTheUsedRateAndNotTheLimit() {
     runSeconds(60, 2, false);
-    saturated = lastingSaturation;
     for (int period = 0; period < 100; period++) {
       runPeriod(2, 4_000_000);
     }
@@ -151,49 +137,17 @@ class AdaptiveRateLimiterTest {
     runPeriod(20, 4_000_000);
 
     assertThat(limiter.getBytesPerSecond()).isCloseTo(20_000_000, withinPercentage(1));
-    assertThat(limiter.isOverloaded()).isEqualTo(lastingSaturation);
   }
 
-  @Test
-  void reportsAnOverloadWithinASecondOfItsStart() {
-    runSeconds(60, 2, false);
-    runSeconds(30, 2, true);
-
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20, 500})
+  void saturatedNodeKeepsTheMinimumRateAtAnyBaseline(int baselineMillis) {
     saturated = true;
-    runSeconds(1, 20, true);
+    runSeconds(60, baselineMillis, false);
+    measureMeanRate(30, _ -> 1000);
 
-    assertThat(limiter.isOverloaded()).isTrue();
-  }
-
-  @Test
-  void nodeThatIsSlowWithoutBackgroundWorkReportsNoOverload() {
-    saturated = true;
-    runSeconds(60, 50, false);
-
-    runPeriod(500, 4_000_000);
-
-    assertThat(limiter.isOverloaded()).isFalse();
-  }
-
-  @Test
-  void nodeThatStayedSlowAtTheLowestRateReportsNoOverloadWhenItProbesAgain() {
-    runSeconds(60, 2, false);
-    saturated = true;
-    runSeconds(3, 50, true);
-
-    for (int period = 0; period < 600; period++) {
-      runPeriod(50, LINK_RATE / 10);
-      assertThat(limiter.isOverloaded()).isFalse();
-    }
-  }
-
-  @Test
-  void catchUpKeepsHalfOfTheMinimumOnANodeWhoseQueuesAreFullAnyway() {
-    runSeconds(60, 500, false);
-    measureMeanRate(30, _ -> 500);
-
-    assertThat(measureMeanRate(60, _ -> 500))
-        .isCloseTo(LIMITS.minBytesPerSecond() / 2.0, withinPercentage(1));
+    assertThat(measureMeanRate(60, _ -> 1000)).isCloseTo(LINK_RATE, withinPercentage(1));
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
   }
 
   @ParameterizedTest
@@ -213,7 +167,7 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
-  void nodeThatWasSlowBeforeACatchUpMeasuresItsBaselineAgain() {
+  void catchUpContinuesOnANodeThatWasSlowBeforeIt() {
     saturated = true;
     runSeconds(60, 20, false);
 
@@ -221,59 +175,15 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
-  void briefSaturationsCauseNoReportAndKeepHalfOfTheMinimum() {
-    runSeconds(60, 2, false);
-    runSeconds(30, 2, true);
-
-    for (int period = 0; period < 600; period++) {
-      saturated = period % 3 == 0;
-      runPeriod(20, limiter.getBytesPerSecond() / 10);
-
-      assertThat(limiter.isOverloaded()).isFalse();
-      assertThat(limiter.getBytesPerSecond())
-          .isGreaterThanOrEqualTo(LIMITS.minBytesPerSecond() / 2);
-    }
-  }
-
-  @Test
   void waitingThreadsDoNotAllStartAtOnce() {
     runSeconds(60, 2, false);
     for (int count = 0; count < 20; count++) {
-      limiter.finishTask(0, 64 << 10, /* catchUp= */ true);
+      limiter.finishTask(0, 64 << 10);
     }
     simulator.runFor(Duration.ofSeconds(1));
 
     assertThat(limiter.tryStartTask()).isPositive();
     assertThat(limiter.tryStartTask()).isNegative();
-  }
-
-  @Test
-  void overloadedFollowerLowersTheRateUntilItsReportsEnd() {
-    runSeconds(60, 0, false);
-    runPeriodsWithOverloadedFollower(20);
-    assertThat(limiter.getBytesPerSecond())
-        .isBetween(LIMITS.minBytesPerSecond() / 8, LIMITS.minBytesPerSecond() / 2);
-    // The floor reaches its full value after the slow start.
-    runPeriodsWithOverloadedFollower(280);
-    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 2);
-    assertThat(limiter.isOverloaded()).isFalse();
-
-    runSeconds(3, 0, true);
-    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.maxBytesPerSecond());
-  }
-
-  @Test
-  void otherWorkKeepsTheMinimumRateOnSaturatedResources() {
-    runSeconds(60, 2, false);
-    runSeconds(30, 20, true);
-    saturated = true;
-    runSeconds(1, 20, true);
-    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond() / 8);
-    simulator.runFor(Duration.ofSeconds(1));
-
-    limiter.finishTask(0, LIMITS.minBytesPerSecond(), /* catchUp= */ false);
-
-    assertThat(limiter.getDelayNanos()).isCloseTo(1_000_000_000, withinPercentage(2));
   }
 
   /** Runs work that the link limits to {@link #LINK_RATE}, and returns its mean rate. */
@@ -287,13 +197,6 @@ class AdaptiveRateLimiterTest {
     return (double) byteCount / seconds;
   }
 
-  private void runPeriodsWithOverloadedFollower(int periodCount) {
-    for (int period = 0; period < periodCount; period++) {
-      limiter.yieldToFollower();
-      runPeriod(0, limiter.getBytesPerSecond() / 10);
-    }
-  }
-
   private void runSeconds(int seconds, int readLatencyMillis, boolean busy) {
     for (int period = 0; period < 10 * seconds; period++) {
       runPeriod(readLatencyMillis, busy ? limiter.getBytesPerSecond() / 10 : 0);
@@ -301,7 +204,7 @@ class AdaptiveRateLimiterTest {
   }
 
   private void runPeriod(int readLatencyMillis, long byteCount) {
-    limiter.finishTask(0, byteCount, /* catchUp= */ true);
+    limiter.finishTask(0, byteCount);
     simulator.runFor(Duration.ofMillis(AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS));
     limiter.finishPeriod(Duration.ofMillis(readLatencyMillis).toNanos(), saturated);
   }

@@ -29,7 +29,7 @@ class ThrottledBackgroundExecutorTest {
     long byteCount = 0;
     while (simulator.getNanoTime() < endNanos) {
       simulator.runFor(Duration.ofNanos(Math.max(1000, limiter.getDelayNanos())));
-      limiter.finishTask(0, 10_000, /* catchUp= */ true);
+      limiter.finishTask(0, 10_000);
       if (simulator.getNanoTime() >= nextSampleNanos) {
         nextSampleNanos += AdaptiveRateLimiter.ADJUSTMENT_PERIOD_MILLIS * 1_000_000;
         limiter.finishPeriod(latencyNanos.get(), /* saturated= */ false);

@@ -36,19 +36,15 @@ public final class LinkHub {
   /** Requests that several nodes send at about the same time cause one drain. */
   private static final int MIN_DRAIN_SPACING_TICKS = 4;
 
-  private record ReplicaLoad(BackgroundExecutor executor, IntPredicate hostedPartitions) {}
-
   private final NodeContext node;
 
   private final Map<String, RoutedLink> routedLinks = new ConcurrentSkipListMap<>();
   private final RouteTable routes;
-  private final BooleanSupplier isSource;
   private final Map<String, OutboundLink> links = new ConcurrentSkipListMap<>();
   private final Map<String, SiteContext> sites = new ConcurrentSkipListMap<>();
   private final Function<String, Scheduler> schedulerFactory;
   private final PacketRouter router;
   private final Gateway gateway;
-  private volatile @Nullable ReplicaLoad replicaLoad;
   private long ticksSinceDrain = DRAIN_PERIOD_TICKS;
 
   /**
@@ -69,7 +65,6 @@ public final class LinkHub {
       IntUnaryOperator leaders,
       BooleanSupplier isSource,
       SiteLink.Receiver receiver) {
-    this.isSource = isSource;
     Scheduler ioScheduler = schedulerFactory.apply("link-io");
     var cap = new BandwidthCap(config.maxBytesPerSecond(), clock.getNanoTime());
     node =
@@ -136,16 +131,6 @@ public final class LinkHub {
     node.ioScheduler().execute(() -> routes.addSite(routedLink));
   }
 
-  /**
-   * Makes the leaders of a sink slow their {@code executor} while one of their followers is
-   * overloaded, because every replica applies a catch-up.
-   *
-   * @param hostedPartitions tells whether this node has a replica of a partition; thread-safe
-   */
-  public void exchangeOverloadReports(BackgroundExecutor executor, IntPredicate hostedPartitions) {
-    replicaLoad = new ReplicaLoad(executor, hostedPartitions);
-  }
-
   /** Returns the sites that have recently dialed this node while it did not know them. */
   public List<String> getUnlistedSites() {
     return gateway.getUnlistedSites();
@@ -184,10 +169,6 @@ public final class LinkHub {
       if (site.received().getBottleneck(node.clock().getNanoTime()) != Bottleneck.NONE) {
         router.broadcastInboundBacklog(site.name());
       }
-    }
-    ReplicaLoad load = replicaLoad;
-    if (load != null && load.executor.isOverloaded() && !isSource.getAsBoolean()) {
-      router.reportOverload(load.hostedPartitions);
     }
     gateway.handleTick();
     links.values().forEach(OutboundLink::handleTick);
@@ -229,14 +210,6 @@ public final class LinkHub {
     @Override
     public void onInboundBacklog(SiteContext site) {
       site.received().recordPeerBacklog(node.clock().getNanoTime());
-    }
-
-    @Override
-    public void onFollowerOverload() {
-      ReplicaLoad load = replicaLoad;
-      if (load != null) {
-        load.executor.yieldToFollower();
-      }
     }
 
     @Override

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * cap usage:      version:u8 | 2:u8 | shareRate:varint | sentRate:varint
  * repair backlog: version:u8 | 3:u8 | remoteSite:string | thousandths of a partition:varint
  * unrouted packets: like packets, with type 4
- * overload:       version:u8 | 5:u8
+ * overload:       version:u8 | 5:u8, which release 0.4.0 sends and this one ignores
  * </pre>
  *
  * <p>An empty list of packets states that packets of that site wait on their way to the sender.
@@ -62,8 +62,6 @@ final class PacketRouter {
     void onRepairBacklog(int nodeId, SiteContext site, double partitionCount);
 
     void onInboundBacklog(SiteContext site);
-
-    void onFollowerOverload();
   }
 
   private final PeerNetwork peers;
@@ -189,17 +187,6 @@ final class PacketRouter {
     sendToOtherLeaders(startMessage(PACKETS).writeString(remoteSite).toByteArray());
   }
 
-  /** Tells the other leaders of the {@code hostedPartitions} that this node is overloaded. */
-  void reportOverload(IntPredicate hostedPartitions) {
-    byte[] message = startMessage(OVERLOAD).toByteArray();
-    IntStream.range(0, partitionCount)
-        .filter(hostedPartitions)
-        .map(leaders)
-        .distinct()
-        .filter(nodeId -> nodeId >= 0 && nodeId != peers.getLocalNodeId())
-        .forEach(nodeId -> peers.send(nodeId, PeerNetwork.Channel.FORWARD, message));
-  }
-
   private void sendToOtherLeaders(byte[] message) {
     countLeaders().keySet().stream()
         .filter(nodeId -> nodeId != peers.getLocalNodeId())
@@ -246,7 +233,7 @@ final class PacketRouter {
                 ? packets -> packets.forEach(packet -> receiver.onPacket(remoteSite, packet))
                 : packets -> sendToLeaders(remoteSite, packets));
       }
-      case OVERLOAD -> pacingListener.onFollowerOverload();
+      case OVERLOAD -> {}
       default -> throw new MalformedDataException("forwarded message has unknown type=" + type);
     }
   }

@@ -52,17 +52,8 @@ public final class LeaderScheduler {
    */
   public <T> void readInBackground(
       long estimatedBytes, Function<PartitionView, T> work, Consumer<T> continuation) {
-    readInBackground(backgroundExecutor, estimatedBytes, work, continuation);
-  }
-
-  /** Like the other overload, but submits {@code work} to {@code executor}. */
-  public <T> void readInBackground(
-      BackgroundExecutor executor,
-      long estimatedBytes,
-      Function<PartitionView, T> work,
-      Consumer<T> continuation) {
     PartitionSnapshot snapshot = store.openSnapshot();
-    executor.submit(
+    backgroundExecutor.submit(
         () -> {
           try (snapshot) {
             T result = work.apply(snapshot);

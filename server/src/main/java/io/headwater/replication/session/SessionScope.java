@@ -72,7 +72,6 @@ public final class SessionScope {
     context
         .getScheduler()
         .readInBackground(
-            getExecutor(),
             estimatedBytes,
             work,
             result -> runIfOpen(() -> continuation.accept(result)));
@@ -80,7 +79,7 @@ public final class SessionScope {
 
   /** See {@link BackgroundExecutor#isThrottling}. */
   public boolean isThrottled() {
-    return context.getReplica().getContext().backgroundExecutor().isThrottling();
+    return getExecutor().isThrottling();
   }
 
   /** Charges {@code byteCount} to the background rate limit, and runs {@code task} in its turn. */
@@ -93,11 +92,8 @@ public final class SessionScope {
             });
   }
 
-  /** Writes wait for the copies of a promotion, so those keep the whole minimum rate. */
   private BackgroundExecutor getExecutor() {
-    BackgroundExecutor executor = context.getReplica().getContext().backgroundExecutor();
-    boolean awaitingFork = context.state().epoch != context.state().history.getLastEpoch();
-    return awaitingFork ? executor : executor::submitCatchUp;
+    return context.getReplica().getContext().backgroundExecutor();
   }
 
   private void runIfOpen(Runnable task) {
