@@ -34,6 +34,7 @@ import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.state.ReadAdmission;
 import io.headwater.replication.state.RepairCache;
+import io.headwater.replication.state.RepairOrder;
 import io.headwater.replication.state.ReplicationConfig;
 import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplyCredit;
@@ -196,6 +197,7 @@ public final class NodeCore implements KeyValueService {
                 new ReadAdmission(),
                 new SessionBudgets(poolBytes, shareBytes),
                 new RepairCache(config.node().memoryBytes() / 64),
+                new RepairOrder(),
                 new ReplyCredit(),
                 resources.siteMarker().getServedIncarnations(),
                 stallMonitor.getPauseDetector(),

@@ -20,8 +20,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
   /**
    * The range of the rate limit, and the latency that steers it.
    *
-   * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work
-   *     finishes
+   * @param minBytesPerSecond the rate that is allowed however slow reads are, so that work finishes
    * @param targetReadLatency the foreground read latency above which the rate falls
    */
   public record Limits(long minBytesPerSecond, long maxBytesPerSecond, Duration targetReadLatency) {
@@ -116,11 +115,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
     long startNanos =
         lastDeferredStartNanos.updateAndGet(
             lastNanos -> Math.max(lastNanos, nowNanos) + DEFERRAL_NANOS);
-    var _ =
-        timer.schedule(
-            () -> enqueueTask(task),
-            startNanos - nowNanos,
-            TimeUnit.NANOSECONDS);
+    var _ = timer.schedule(() -> enqueueTask(task), startNanos - nowNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Returns the current rate limit. */

@@ -9,7 +9,6 @@ import io.headwater.link.pacing.CapUsage;
 import io.headwater.link.pacing.LeaderShare;
 import io.headwater.link.pacing.PathHistory;
 import io.headwater.link.pacing.RepairBacklog;
-import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
 import io.headwater.transport.Network;
@@ -21,9 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's links to all other sites, and its gateway for their traffic. It starts to connect when

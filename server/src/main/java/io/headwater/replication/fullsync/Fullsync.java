@@ -34,6 +34,7 @@ public final class Fullsync {
   private record VerifiedGaps(Coverage coverage, Version skippedThrough) {}
 
   private final LeaderContext context;
+  private final int partition;
   private final SendWindow window;
   private final RepairStream stream;
   private final GapTracker gaps;
@@ -60,6 +61,7 @@ public final class Fullsync {
   public Fullsync(
       LeaderContext context, SendWindow window, RepairStream stream, FullsyncRequests requests) {
     this.context = context;
+    this.partition = context.getReplica().getPartition();
     this.window = window;
     this.stream = stream;
     this.gaps = stream.getGaps();
@@ -87,7 +89,7 @@ public final class Fullsync {
     if (gaps.getCoverage().hasGap()) {
       rootCheckNeeded = true;
       double backlog = 1 - gaps.getCoverage().getCurrentFraction();
-      window.getLink().reportRepairBacklog(context.getReplica().getPartition(), backlog);
+      window.getLink().reportRepairBacklog(partition, backlog);
       window.getScope().setReadPriority(backlog);
     } else if (!stream.isFrozen()
         && (rootCheckNeeded || requests.isFullsyncDue())
@@ -178,8 +180,7 @@ public final class Fullsync {
             requests.completeFullsync(requestNumber);
           } else if (gaps.isActive(range)) {
             DivergenceLog.logDivergence(
-                context.getReplica().getPartition(),
-                "a sink has another root hash at position=" + position);
+                partition, "a sink has another root hash at position=" + position);
           }
         });
   }
@@ -241,10 +242,23 @@ public final class Fullsync {
     for (int offset = 0; offset < Key.SLOT_GROUP_COUNT; offset++) {
       int slotGroup = (nextSlotGroup + offset) % Key.SLOT_GROUP_COUNT;
       if (gaps.isWaiting(slotGroup)) {
-        return slotGroup;
+        return preferSharedGroup(slotGroup);
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns the group that another sink's session has just started, instead of {@code slotGroup}.
+   * Its gap must be as old, or repeated skips could postpone {@code slotGroup} for ever.
+   */
+  private int preferSharedGroup(int slotGroup) {
+    int sharedGroup = context.site().repairOrder().findGroupToShare(partition, window.getLink());
+    return sharedGroup >= 0
+            && gaps.isWaiting(sharedGroup)
+            && !gaps.getRepairedThrough(sharedGroup).isAfter(gaps.getRepairedThrough(slotGroup))
+        ? sharedGroup
+        : slotGroup;
   }
 
   private void readNextRange(long maxBytes) {
@@ -257,7 +271,9 @@ public final class Fullsync {
       sketches.sendSketch(maxBytes, this::finishRead);
     } else {
       if (listing == null) {
-        listing = new ChangedKeyListing(context, gaps, findWaitingSlotGroup(), previousListing);
+        int slotGroup = findWaitingSlotGroup();
+        context.site().repairOrder().recordStart(partition, window.getLink(), slotGroup);
+        listing = new ChangedKeyListing(context, gaps, slotGroup, previousListing);
         previousListing = listing;
       }
       listNextPage(listing, maxBytes);

@@ -72,9 +72,7 @@ public final class SessionScope {
     context
         .getScheduler()
         .readInBackground(
-            estimatedBytes,
-            work,
-            result -> runIfOpen(() -> continuation.accept(result)));
+            estimatedBytes, work, result -> runIfOpen(() -> continuation.accept(result)));
   }
 
   /** See {@link BackgroundExecutor#isThrottling}. */
