@@ -4,6 +4,7 @@ import io.headwater.partition.log.PartitionState;
 import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.SinkRecord;
+import io.headwater.replication.stream.CatchUpPolicy;
 import io.headwater.replication.stream.StreamSender;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,23 @@ import org.slf4j.LoggerFactory;
 final class SinkBacklog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkBacklog.class);
 
+  /**
+   * A former source groups its lost transactions by up to 16 MiB of its queue (see {@code
+   * LostTransactions}). The rest is for changes that the sink has received but not confirmed.
+   */
+  private static final long MIN_DROPPED_BYTES = 24 << 20;
+
+  /** Each check of a backlog reads the store, so the next follows its growth by this factor. */
+  private static final double CHECK_GROWTH_FACTOR = 1.125;
+
   private final LeaderContext context;
   private final String name;
   private final SinkRecord record;
   private final Supplier<@Nullable StreamSender> currentStream;
+  private long nextCheckBytes = MIN_DROPPED_BYTES;
+
+  /** Whether the queue may be trimmed past this backlog, because fullsync will replace it. */
+  private boolean released;
 
   SinkBacklog(
       LeaderContext context,
@@ -41,6 +55,20 @@ final class SinkBacklog {
             .byteOffset();
   }
 
+  /** Releases the backlog of a sink that is {@code absent}, if that will not be replayed. */
+  void updateRetention(boolean absent) {
+    if (!absent || isDropped()) {
+      released = false;
+      nextCheckBytes = MIN_DROPPED_BYTES;
+    } else if (!released && context.getAppliedState().getQueueBytes() >= nextCheckBytes) {
+      long queuedBytes = countQueuedBytes();
+      if (queuedBytes >= nextCheckBytes) {
+        nextCheckBytes = (long) (CHECK_GROWTH_FACTOR * queuedBytes);
+        released = CatchUpPolicy.shouldDropBacklog(context, getOldestQueuedPosition());
+      }
+    }
+  }
+
   /** Moves as much of the queue as fits into the session's send buffer. */
   void readQueue() {
     StreamSender stream = currentStream.get();
@@ -57,29 +85,38 @@ final class SinkBacklog {
 
   /** Returns the position from which this sink may need the queue, or the end of the queue. */
   Version getOldestQueuedPosition() {
-    Version queueStart = context.getPendingState().getState().queueStart().position();
-    if (queueStart.isAfter(getUnreadPosition())) {
-      return context.getAppliedState().position();
-    }
-    return Version.max(queueStart, record.streamPosition);
+    return released || isDropped()
+        ? context.getAppliedState().position()
+        : Version.max(getQueueStart(), record.streamPosition);
   }
 
   /** Counts an overflow if the queue has newly lost changes that this sink needs. */
   void countOverflow() {
-    if (!record.backlogDropped
-        && context
-            .getPendingState()
-            .getState()
-            .queueStart()
-            .position()
-            .isAfter(getUnreadPosition())) {
-      record.backlogDropped = true;
-      record.overflowCount++;
-      LOGGER.warn(
-          "partition={} dropped its backlog for {} at position={}; fullsync will repair it",
+    if (record.backlogDropped || !isDropped()) {
+      return;
+    }
+    record.backlogDropped = true;
+    if (released) {
+      LOGGER.info(
+          "partition={} dropped its backlog for {} at position={}, because fullsync is cheaper",
           context.getReplica().getPartition(),
           name,
           getUnreadPosition());
+      return;
     }
+    record.overflowCount++;
+    LOGGER.warn(
+        "partition={} dropped its backlog for {} at position={}; fullsync will repair it",
+        context.getReplica().getPartition(),
+        name,
+        getUnreadPosition());
+  }
+
+  private boolean isDropped() {
+    return getQueueStart().isAfter(getUnreadPosition());
+  }
+
+  private Version getQueueStart() {
+    return context.getPendingState().getState().queueStart().position();
   }
 }

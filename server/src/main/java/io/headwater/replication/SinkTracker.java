@@ -58,6 +58,9 @@ final class SinkTracker {
   /** How long an operator's request survives without a connected sink. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A leader change or a reconnection is shorter, and must not cost the sink its backlog. */
+  private static final Duration MIN_ABSENCE = Duration.ofSeconds(10);
+
   /** How this leader is trying to reach the sink. */
   private sealed interface Contact {}
 
@@ -196,6 +199,11 @@ final class SinkTracker {
     } else if (requests.isPending() && context.hasElapsed(REQUEST_TIMEOUT, lastConnectedNanos)) {
       requests.failRequests(new RequestRefusedException(describeUnavailability()));
     }
+  }
+
+  /** Call this before each periodic trim of the queue. */
+  void updateRetention() {
+    backlog.updateRetention(!isConnected() && context.hasElapsed(MIN_ABSENCE, lastConnectedNanos));
   }
 
   /**

@@ -122,6 +122,7 @@ final class SourceRole implements SiteRole {
   }
 
   void commitSinkProgress() {
+    sinks.values().forEach(SinkTracker::updateRetention);
     commitCheckpoint(findQueueCursor(findOldestNeededPosition()));
   }
 

@@ -28,6 +28,13 @@ public final class CatchUpPolicy {
 
   private static final double MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT = 0.8;
 
+  /**
+   * A dropped backlog cannot be replayed if the share falls later. From this share, it would first
+   * have to double without a rewrite (journal/decisions/unread-queue.md).
+   */
+  private static final double MIN_REWRITE_SHARE_OF_DROPPED_BACKLOG =
+      2 * MIN_REWRITE_SHARE_WITH_SNAPSHOT;
+
   private static final int SAMPLE_COUNT = 8;
   private static final int SAMPLE_BYTES = 4096;
 
@@ -55,12 +62,33 @@ public final class CatchUpPolicy {
    * holds.
    */
   public static boolean shouldReplay(LeaderContext context, SinkMessage.Hello hello) {
-    Version start = hello.position();
+    return !prefersRepair(context, hello.position(), getMinRewriteShare(context));
+  }
+
+  /**
+   * Returns whether a later {@link #shouldReplay} is so unlikely that the queue need not keep the
+   * backlog after {@code start}.
+   */
+  public static boolean shouldDropBacklog(LeaderContext context, Version start) {
+    return prefersRepair(
+        context,
+        start,
+        Math.max(MIN_REWRITE_SHARE_OF_DROPPED_BACKLOG, getMinRewriteShare(context)));
+  }
+
+  private static double getMinRewriteShare(LeaderContext context) {
+    return context.getReplica().getRetainedSnapshot().isPresent()
+        ? MIN_REWRITE_SHARE_WITH_SNAPSHOT
+        : MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT;
+  }
+
+  private static boolean prefersRepair(
+      LeaderContext context, Version start, double minRewriteShare) {
     long changeCount = context.getAppliedState().position().sequence() - start.sequence();
     if (context.getConfig().catchUp() == CatchUp.REPLAY
         || changeCount < MIN_SKIPPED_CHANGES
         || changeCount * KEYS_SCANNED_PER_CHANGE < context.getStore().getKeyCount()) {
-      return true;
+      return false;
     }
     int sampledCount = 0;
     int rewriteCount = 0;
@@ -77,9 +105,6 @@ public final class CatchUpPolicy {
         }
       }
     }
-    boolean hasSnapshot = context.getReplica().getRetainedSnapshot().isPresent();
-    return rewriteCount
-        <= sampledCount
-            * (hasSnapshot ? MIN_REWRITE_SHARE_WITH_SNAPSHOT : MIN_REWRITE_SHARE_WITHOUT_SNAPSHOT);
+    return rewriteCount > sampledCount * minRewriteShare;
   }
 }

@@ -1,0 +1,33 @@
+# The queue that nobody reads
+
+## Problem
+
+During the cut of `copy-set`, the source's disk writes rose from 39 to 83 MB/s per node, and its checkpoints, flushes and compactions from 0.44 to 0.88 cores.
+Five replicas wrote and compacted a queue of up to 10 GiB. It overflowed in all partitions, and `CatchUpPolicy` would have skipped it anyway.
+
+## Decision
+
+While a sink is absent, the leader asks the question of the heal in advance, and trims the queue if fullsync wins with a margin. From then on each second's rows are trimmed in the write buffer, as in steady load.
+
+| Condition | Reason |
+|---|---|
+| The backlog has 24 MiB | A former source groups its lost transactions by at most 16 MiB of queue. The rest covers changes that the sink has but did not confirm. No other reader needs a backlog: pending writes, lag and loss windows come from positions and marks, and fullsync from the index of recent changes. |
+| The sink has been absent for 10 s | A new leader knows the sink's position of a second ago, and must not drop what it streams a moment later. |
+| Over 60% of the sampled changes are rewrites; 80% without a retained snapshot | The heal repairs from 30%. The backlog would have to double without a rewrite before a replay were cheaper. |
+
+The sample reads the store, so it is repeated only when the backlog has grown by an eighth. The drop is no overflow in `status`, like the skip at the heal that it anticipates: no bound caused it, and no setting should change.
+
+**What can be lost.** No choice is certain, because the writes can change. If the rest of the cut rewrites nothing, its keys cost 36 instead of 32 bytes each with the snapshot,
+and about 46 if the leader has restarted since ([catch-up.md](catch-up.md), [repair-bases.md](repair-bases.md)). `catch_up = "replay"` keeps every backlog.
+
+## Measurement
+
+One node per site with 1 GiB, four partitions and 5,000 writes/s of `sessions`, so a partition has about the rate and the memory of one in `copy-set`. The cut lasted 230 s, and the backlog was dropped after about 120.
+Cells are per write at the source, in the last 90 s of the cut. One run each on a busy host, where bytes are reliable and CPU times are not.
+
+| | Table bytes | Of those, `STATE` | Checkpoints, flushes and compactions, µs | Of those, `STATE` |
+|---|--:|--:|--:|--:|
+| Before | 1,231 | 643 | 18.3 | 4.5 |
+| Dropped | 857 | 108 | 15.6 | 0.8 |
+
+The gain grows with the cut, since a deeper queue is rewritten more often. What else grows in a cut is small: per write, 3 bytes of the tombstone index and 27 of the index of recent changes reach the store, the latter in steady load too.
