@@ -72,7 +72,7 @@ final class InboundPipeline {
   private static final int MAX_PREFETCHED_STATEMENTS = 256;
 
   /** Each statement with the key at the same index. */
-  private record KeyedStatements(List<Key> keys, List<Statement> statements) {}
+  private record KeyedStatements(List<Key> keys, List<Statement> statements, boolean streamed) {}
 
   private record Received(Packet packet, SourceMessage message) {
     boolean hasChanges() {
@@ -215,7 +215,11 @@ final class InboundPipeline {
 
   private boolean tryReserveMemory() {
     Received next = inbox.element();
-
+    if (next.message instanceof SourceMessage.Check check && check.binding()) {
+      List<Key> deletedKeys = applier.getDeferredDeletes().listKeys(check.range());
+      return entryMemory.tryReserve(
+          deletedKeys.size(), deletedKeys.stream().mapToLong(Key::getEncodedLength).sum());
+    }
     return !next.hasChanges()
         || entryMemory.tryReserve(
             next.packet.statements().size(),
@@ -227,7 +231,7 @@ final class InboundPipeline {
       return 0;
     }
     KeyedStatements listed = listStatements(received);
-    return applier.estimateKeptBytes(listed.keys, listed.statements);
+    return applier.estimateKeptBytes(listed.keys, listed.statements, listed.streamed);
   }
 
   /**
@@ -329,7 +333,7 @@ final class InboundPipeline {
       prefetchedOffset = received.packet.offset();
       if (received.hasChanges()) {
         KeyedStatements listed = listStatements(received);
-        applier.addReads(listed.keys, listed.statements, reads);
+        applier.addReads(listed.keys, listed.statements, listed.streamed, reads);
       }
     }
     CompletableFuture<Void> prefetch =
@@ -349,12 +353,13 @@ final class InboundPipeline {
   private KeyedStatements listStatements(Received received) {
     List<Statement> statements = received.packet.statements();
     if (received.message instanceof SourceMessage.Repair repair) {
-      return new KeyedStatements(fullsyncReceiver.findRepairedKeys(repair, statements), statements);
+      return new KeyedStatements(
+          fullsyncReceiver.findRepairedKeys(repair, statements), statements, /* streamed= */ false);
     }
     // A statement without a key refers to a recent one, so its key is probably cached.
     List<Statement> named =
         statements.stream().filter(statement -> statement.key() != null).toList();
-    return new KeyedStatements(Statements.getKeys(named), named);
+    return new KeyedStatements(Statements.getKeys(named), named, /* streamed= */ true);
   }
 
   /** Evaluates the first packet of {@link #inbox}, and removes it unless a part remains. */

@@ -37,7 +37,8 @@ class UnreadQueueTest {
 
   @Test
   void keepsTheBacklogForAConfiguredReplay() {
-    assertRetainedBacklog("catch_up = \"replay\"\n", LONG_WRITE_COUNT, UnreadQueueTest::selectRewrittenKey);
+    assertRetainedBacklog(
+        "catch_up = \"replay\"\n", LONG_WRITE_COUNT, UnreadQueueTest::selectRewrittenKey);
     assertThat(getSink().fullsyncKeysSent()).isZero();
   }
 
@@ -120,7 +121,12 @@ class UnreadQueueTest {
   }
 
   private long getQueueBytes() {
-    return deployment.getCore("a-1").findPartition(0).getReplica().getAppliedState().getQueueBytes();
+    return deployment
+        .getCore("a-1")
+        .findPartition(0)
+        .getReplica()
+        .getAppliedState()
+        .getQueueBytes();
   }
 
   private SiteStatus.Sink getSink() {

@@ -1,5 +1,6 @@
 package io.headwater.replication.stream;
 
+import io.headwater.link.Statement;
 import io.headwater.partition.leader.PendingState;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -27,8 +28,14 @@ public final class DeferredDeletes {
 
   private static final int MAX_KEY_BYTES = 256;
 
-  /** Keeps the deletes, and the entry that writes them, within the partition's share. */
-  private static final int HEAP_BYTES_PER_KEY = 1280;
+  /** The objects of one delete, without the bytes of its key. */
+  private static final int HEAP_BYTES_PER_KEY = 224;
+
+  /**
+   * The share of the capacity up to which the stream's deletes are deferred. They wait until their
+   * group's turn, whereas a repair's deletes soon make room for those of the next group.
+   */
+  private static final double STREAM_CAPACITY_SHARE = 0.75;
 
   /** Keeps the tombstones of one publication at about half of their bound. */
   private static final int TOMBSTONE_BOUND_BYTES_PER_KEY = 300;
@@ -38,22 +45,34 @@ public final class DeferredDeletes {
   private final int maxKeyCount;
   private final NavigableMap<Integer, Map<Key, KeyState>> tombstonesByGroup = new TreeMap<>();
   private int keyCount;
+  private long heapBytes;
 
   DeferredDeletes(LeaderContext context, RepairTarget target) {
     this.context = context;
     this.target = target;
     this.maxKeyCount =
         Math.clamp(
-            Math.min(
-                context.getConfig().heapShareBytes() / HEAP_BYTES_PER_KEY,
-                context.getConfig().tombstoneMaxBytes() / TOMBSTONE_BOUND_BYTES_PER_KEY),
+            context.getConfig().tombstoneMaxBytes() / TOMBSTONE_BOUND_BYTES_PER_KEY,
             0,
             MAX_KEY_COUNT);
   }
 
-  /** Returns whether a packet of {@code statementCount} statements may defer its deletes. */
-  boolean hasCapacity(int statementCount) {
-    return keyCount + statementCount <= maxKeyCount;
+  /**
+   * Returns whether a packet may defer its deletes. {@code statements} are about the corresponding
+   * {@code keys}, and are part of the stream if {@code streamed}, and otherwise of a repair.
+   */
+  boolean hasCapacity(List<Key> keys, List<Statement> statements, boolean streamed) {
+    int nextKeyCount = keyCount;
+    long nextHeapBytes = heapBytes;
+    for (int index = 0; index < keys.size(); index++) {
+      if (statements.get(index).kind() == Statement.Kind.DELETE) {
+        nextKeyCount++;
+        nextHeapBytes += estimateHeapBytes(keys.get(index));
+      }
+    }
+    double share = streamed ? STREAM_CAPACITY_SHARE : 1;
+    return nextKeyCount <= share * maxKeyCount
+        && nextHeapBytes <= share * context.getConfig().heapShareBytes();
   }
 
   /** A diverged group must instead keep each replaced state, to list its lost writes. */
@@ -68,15 +87,24 @@ public final class DeferredDeletes {
     tombstonesByGroup
         .computeIfAbsent(key.getSlotGroup(), _ -> new LinkedHashMap<>())
         .put(key, tombstone);
-    keyCount++;
+    countDelete(key, 1);
   }
 
   /** Call this before any other change of {@code key}. Returns its deferred tombstone, if any. */
   @Nullable KeyState removeDelete(Key key) {
     Map<Key, KeyState> tombstones = tombstonesByGroup.get(key.getSlotGroup());
     KeyState tombstone = tombstones == null ? null : tombstones.remove(key);
-    keyCount -= tombstone == null ? 0 : 1;
+    if (tombstone != null) {
+      countDelete(key, -1);
+    }
     return tombstone;
+  }
+
+  /** Returns the keys that {@link #writeDeletes} would write. */
+  public List<Key> listKeys(LeafRange range) {
+    return selectGroups(range).values().stream()
+        .flatMap(tombstones -> tombstones.keySet().stream())
+        .toList();
   }
 
   /** Returns the hash that {@code range} has after its deletes. All entries must be applied. */
@@ -104,8 +132,17 @@ public final class DeferredDeletes {
 
   /** Forgets the deletes of {@code range}, whose stored records are then compared by sketches. */
   public void dropDeletes(LeafRange range) {
-    selectGroups(range).values().forEach(tombstones -> keyCount -= tombstones.size());
+    listKeys(range).forEach(key -> countDelete(key, -1));
     selectGroups(range).clear();
+  }
+
+  private void countDelete(Key key, int sign) {
+    keyCount += sign;
+    heapBytes += sign * estimateHeapBytes(key);
+  }
+
+  private static long estimateHeapBytes(Key key) {
+    return HEAP_BYTES_PER_KEY + (long) key.getEncodedLength();
   }
 
   private Map<Integer, Map<Key, KeyState>> selectGroups(LeafRange range) {

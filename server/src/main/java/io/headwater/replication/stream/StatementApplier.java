@@ -73,8 +73,9 @@ public final class StatementApplier {
   /**
    * Adds to {@code reads} what applying {@code statements} to the corresponding {@code keys} reads.
    */
-  public void addReads(List<Key> keys, List<Statement> statements, KeyReads reads) {
-    boolean deferring = deferredDeletes.hasCapacity(statements.size());
+  public void addReads(
+      List<Key> keys, List<Statement> statements, boolean streamed, KeyReads reads) {
+    boolean deferring = deferredDeletes.hasCapacity(keys, statements, streamed);
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       Statement statement = statements.get(index);
@@ -86,9 +87,9 @@ public final class StatementApplier {
    * Returns the size of the published records that {@code statements} replace as a whole, and that
    * the entry must therefore keep.
    */
-  public long estimateKeptBytes(List<Key> keys, List<Statement> statements) {
+  public long estimateKeptBytes(List<Key> keys, List<Statement> statements, boolean streamed) {
     boolean exporting = context.state().incidents.export != null;
-    boolean deferring = deferredDeletes.hasCapacity(statements.size());
+    boolean deferring = deferredDeletes.hasCapacity(keys, statements, streamed);
     List<Key> replacedKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
       Statement statement = statements.get(index);
@@ -122,7 +123,7 @@ public final class StatementApplier {
       keys.add(resolveKey(statement));
       rememberKey(keys.getLast(), statement, statement.version());
     }
-    boolean deferring = deferredDeletes.hasCapacity(statements.size());
+    boolean deferring = deferredDeletes.hasCapacity(keys, statements, /* streamed= */ true);
     prefetchKeys(keys, statements, deferring);
     List<Result> results = computeStreamResults(stream, keys, statements);
     boolean complete = results != null;
@@ -159,7 +160,7 @@ public final class StatementApplier {
                 .formatted(statement.version(), position));
       }
     }
-    boolean deferring = deferredDeletes.hasCapacity(statements.size());
+    boolean deferring = deferredDeletes.hasCapacity(keys, statements, /* streamed= */ false);
     prefetchKeys(
         keys.subList(firstIndex, keys.size()),
         statements.subList(firstIndex, keys.size()),
