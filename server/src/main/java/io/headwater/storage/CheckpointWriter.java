@@ -52,7 +52,8 @@ final class CheckpointWriter {
       mutations.add(new Mutation.Delete(Family.METADATA, rowKey));
     }
     if (MetadataRow.hasRecordRow(metadata) && change.baseRecord() != null) {
-      mutations.add(new Mutation.Put(Family.RECORDS, rowKey, change.baseRecord()));
+      mutations.add(
+          new Mutation.Put(Family.RECORDS, rowKey, change.baseRecord(), change.compressedBase()));
     } else if (!MetadataRow.hasRecordRow(metadata) && change.hasStoredRecordRow()) {
       mutations.add(new Mutation.Delete(Family.RECORDS, rowKey));
     }

@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.binary.ZstdFrames;
 import io.headwater.delta.Patches;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadata null if the key is removed
  * @param baseRecord the last whole record among the changes; null if there is none
+ * @param compressedBase whether {@code baseRecord} is the {@link KeyWrite#baseFrame} of that record
  * @param baseId the {@link MetadataRow#baseId}, unless the change {@link #needsStoredRow}
  * @param patches lead to the current record, from the base or from the stored record
  * @param storedChecksum if not null, {@code patches} start at the stored record, whose hash must
@@ -24,6 +26,7 @@ record KeyChange(
     Key key,
     @Nullable KeyMetadata metadata,
     byte @Nullable [] baseRecord,
+    boolean compressedBase,
     int baseId,
     List<byte[]> patches,
     @Nullable Integer storedChecksum,
@@ -47,9 +50,13 @@ record KeyChange(
     if (family == Family.METADATA) {
       return mergeRow(rowKey, storedValue).encodeRow(rowKey);
     }
-    return needsStoredValue(family)
-        ? storedValue
-        : MetadataRow.hasRecordRow(metadata) ? baseRecord : null;
+    if (needsStoredValue(family)) {
+      return storedValue;
+    }
+    if (baseRecord == null || !MetadataRow.hasRecordRow(metadata)) {
+      return null;
+    }
+    return compressedBase ? ZstdFrames.decompressFrame(baseRecord) : baseRecord;
   }
 
   /** Returns the row of a key that is not removed, or throws {@link DamagedDataException}. */

@@ -41,6 +41,9 @@ final class KeyChangeLog {
   private static final int PATCH_FLAG = 16;
   private static final int INCREMENT_FLAG = 32;
 
+  /** The array at the entry's base address is a {@link KeyWrite#baseFrame}. */
+  private static final int COMPRESSED_BASE_FLAG = 64;
+
   private static final long NO_BASE = 0;
 
   /** The approximate heap size of a key's mutation in a checkpoint, without key and patch. */
@@ -79,7 +82,7 @@ final class KeyChangeLog {
     if (head != null && (head.hasFlag(COLLISION_FLAG) || !head.hasKey(key))) {
       flags |= COLLISION_FLAG;
     }
-    byte[] base = write.base();
+    byte[] base = write.baseFrame() != null ? write.baseFrame() : write.base();
     BasePatch patch = write.patch();
     // Only the first increment of a key would make the checkpoint read its row.
     byte[] increment = earlier == null && patch != null ? null : write.increment();
@@ -89,9 +92,12 @@ final class KeyChangeLog {
       flags |= PATCH_FLAG;
     }
     long baseAddress = NO_BASE;
-    if (MetadataRow.hasRecordRow(next)) {
-      baseAddress =
-          base != null ? arena.adoptArray(base) : earlier != null ? earlier.baseAddress : NO_BASE;
+    if (MetadataRow.hasRecordRow(next) && base != null) {
+      baseAddress = arena.adoptArray(base);
+      flags |= write.baseFrame() != null ? COMPRESSED_BASE_FLAG : 0;
+    } else if (MetadataRow.hasRecordRow(next) && earlier != null) {
+      baseAddress = earlier.baseAddress;
+      flags |= earlier.flags & COMPRESSED_BASE_FLAG;
     }
 
     entryWriter.clear();
@@ -178,6 +184,7 @@ final class KeyChangeLog {
         key,
         metadata,
         newest.readBase(metadata),
+        newest.hasFlag(COMPRESSED_BASE_FLAG),
         baseId,
         patches,
         storedChecksum,

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param increment if not null, the patch from the previous record, which may be stored instead of
  *     {@code patch}
  * @param record the next record, for the cache; null if this replica has not computed it
+ * @param baseFrame if not null, a frame of {@code base} from {@link
+ *     io.headwater.binary.ZstdFrames#tryCompressValue}, which is stored instead of it
  */
 public record KeyWrite(
     Key key,
@@ -31,12 +33,29 @@ public record KeyWrite(
     byte @Nullable [] base,
     @Nullable BasePatch patch,
     byte @Nullable [] increment,
-    byte @Nullable [] record) {
+    byte @Nullable [] record,
+    byte @Nullable [] baseFrame) {
   /** An increment that saves fewer bytes is not worth its composition at each replica. */
   private static final int MIN_SAVED_BYTES = 64;
 
   /** A read composes all consecutive increments in the write buffer, so their number is bounded. */
   private static final int MEAN_INCREMENT_COUNT = 32;
+
+  /** Creates a write without a {@link #baseFrame}. */
+  public KeyWrite(
+      Key key,
+      @Nullable KeyMetadata previous,
+      @Nullable KeyMetadata next,
+      byte @Nullable [] base,
+      @Nullable BasePatch patch,
+      byte @Nullable [] increment,
+      byte @Nullable [] record) {
+    this(key, previous, next, base, patch, increment, record, null);
+  }
+
+  public KeyWrite withBaseFrame(byte @Nullable [] frame) {
+    return new KeyWrite(key, previous, next, base, patch, increment, record, frame);
+  }
 
   /** Returns the write that stores {@code next} without a patch; null removes the key. */
   public static KeyWrite createWhole(

@@ -4,8 +4,17 @@ package io.headwater.storage;
 public sealed interface Mutation {
   Family family();
 
-  /** Inserts or replaces a row. */
-  record Put(Family family, byte[] key, byte[] value) implements Mutation {}
+  /**
+   * Inserts or replaces a row.
+   *
+   * @param compressed whether {@code value} is a Zstandard frame of the row's value, which only
+   *     {@link Family#RECORDS} accepts
+   */
+  record Put(Family family, byte[] key, byte[] value, boolean compressed) implements Mutation {
+    public Put(Family family, byte[] key, byte[] value) {
+      this(family, key, value, false);
+    }
+  }
 
   /** Deletes a row, if it exists. */
   record Delete(Family family, byte[] key) implements Mutation {}

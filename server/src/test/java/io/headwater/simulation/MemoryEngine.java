@@ -1,5 +1,6 @@
 package io.headwater.simulation;
 
+import io.headwater.binary.ZstdFrames;
 import io.headwater.record.Key;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
@@ -55,7 +56,10 @@ public final class MemoryEngine implements Engine {
         next.families.put(
             mutation.family(),
             switch (mutation) {
-              case Mutation.Put put -> rows.putRow(put.key(), put.value());
+              case Mutation.Put put ->
+                  rows.putRow(
+                      put.key(),
+                      put.compressed() ? ZstdFrames.decompressFrame(put.value()) : put.value());
               case Mutation.Delete delete -> rows.deleteRow(delete.key());
               case Mutation.DeleteRange range -> {
                 if (Arrays.compareUnsigned(range.startKey(), range.endKey()) >= 0) {

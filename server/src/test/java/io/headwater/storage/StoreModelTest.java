@@ -3,6 +3,7 @@ package io.headwater.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import io.headwater.binary.ByteWriter;
 import io.headwater.delta.Deltas;
 import io.headwater.record.BasePatch;
@@ -208,7 +209,7 @@ class StoreModelTest {
         KeyWrite write =
             planWrite(model, key -> patches.computeIfAbsent(key, stores[index]::getBasePatch));
         patches.put(write.key(), write.patch());
-        batch.changeKey(random.nextBoolean() ? write : omitRecord(write));
+        batch.changeKey(compressSomeBases(random.nextBoolean() ? write : omitRecord(write)));
       }
     }
     if (random.nextInt(50) > 0) {
@@ -216,6 +217,15 @@ class StoreModelTest {
       batch.commit(model.header);
       recordModel(index, model);
     }
+  }
+
+  /** Gives half of the bases in RECORDS a frame, as the entries of a sink do. */
+  private static KeyWrite compressSomeBases(KeyWrite write) {
+    boolean compressed =
+        write.base() != null
+            && MetadataRow.hasRecordRow(write.next())
+            && write.next().version().sequence() % 2 == 0;
+    return compressed ? write.withBaseFrame(Zstd.compress(write.base())) : write;
   }
 
   /** Returns {@code write} as a follower without the key's record gets it. */

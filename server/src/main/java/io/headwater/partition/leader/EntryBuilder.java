@@ -6,6 +6,7 @@ import io.headwater.partition.log.Change;
 import io.headwater.partition.log.EntryCosts;
 import io.headwater.partition.log.KeyMutation;
 import io.headwater.partition.log.PartitionEntry;
+import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
 import io.headwater.partition.log.ReplicationStateChange;
 import io.headwater.raft.RaftGroup;
@@ -56,6 +57,7 @@ public final class EntryBuilder {
   private boolean queued;
   private long entryBytes;
   private long restoredCopyId;
+  private boolean compressingRecords;
 
   /** Each proposal is charged to {@code memory} until it is applied. */
   EntryBuilder(PendingState pending, RaftGroup group, long term, HeapBudget.Account memory) {
@@ -67,6 +69,11 @@ public final class EntryBuilder {
 
   public void setState(PartitionState newState) {
     pending.setState(newState);
+  }
+
+  /** Lets {@link #changeKey} log compressed records, which needs {@code cluster_version} 2. */
+  public void enableRecordCompression() {
+    compressingRecords = true;
   }
 
   public void setReplicationState(byte[] encodedState) {
@@ -122,7 +129,7 @@ public final class EntryBuilder {
 
   private void queueChange(
       Key key, KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
-    addMutation(key, next, delta, inflatedDelta);
+    addMutation(createMutation(key, next, delta, inflatedDelta));
     setState(pending.getState().withPosition(next.metadata().version()));
     queued = true;
   }
@@ -143,10 +150,17 @@ public final class EntryBuilder {
    *     get the record instead of an inflated delta, because their zlib may differ.
    */
   public void changeKey(Key key, @Nullable KeyState next, byte @Nullable [] delta) {
-    addMutation(key, next, delta == null || InflatedDeltas.hasMarker(delta) ? null : delta, null);
+    KeyMutation mutation =
+        createMutation(
+            key, next, delta == null || InflatedDeltas.hasMarker(delta) ? null : delta, null);
+    // At the source, other changes can make the whole entry a row of the queue.
+    addMutation(
+        pending.getState().role() == PartitionRole.SOURCE
+            ? mutation
+            : mutation.optimizeForReplicas(compressingRecords));
   }
 
-  private void addMutation(
+  private KeyMutation createMutation(
       Key key, @Nullable KeyState next, byte @Nullable [] delta, byte @Nullable [] inflatedDelta) {
     int recordBytes = next == null ? 0 : next.metadata().recordBytes();
     byte[] usedDelta = delta != null && delta.length < recordBytes ? delta : null;
@@ -158,10 +172,15 @@ public final class EntryBuilder {
             usedDelta,
             pending::getBasePatch,
             pending::hasRecentChange);
-    var mutation = new KeyMutation(write, next, usedDelta, inflatedDelta);
+    return new KeyMutation(write, next, usedDelta, inflatedDelta);
+  }
+
+  private void addMutation(KeyMutation mutation) {
+    KeyState next = mutation.next();
     mutations.add(mutation);
     pending.addMutation(mutation, pendingEntry);
-    entryBytes += key.getBytes().length + recordBytes;
+    entryBytes +=
+        mutation.key().getBytes().length + (next == null ? 0 : next.metadata().recordBytes());
   }
 
   /** Puts a row of {@code table} or, if {@code value} is null, deletes it. */

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion the version of the record that it replaces; null if the key had no record
  * @param checksum the low 32 bits of the new record's hash; 0 without a new record
  * @param recordBytes the length of the new record; 0 without one
- * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty
+ * @param payload the record for {@code PUT}, a delta for {@code DELTA}, and otherwise empty. In an
+ *     entry that is not queued, its {@link LoggedWrite} may declare the record compressed.
  * @param transactional whether the change may be part of a write of several keys
  * @param inflatedDelta a smaller alternative to {@code payload} for sinks; see {@link
  *     InflatedDeltas}
@@ -77,6 +78,7 @@ public record Change(
     byte[] delta = mutation.delta();
     Kind kind = record == null ? Kind.DELETE : delta == null ? Kind.PUT : Kind.DELTA;
     byte[] payload = record == null ? NO_PAYLOAD : delta == null ? record : delta;
+    byte[] frame = mutation.write().baseFrame();
     KeyMetadata metadata = next.metadata();
     return new Change(
         kind,
@@ -85,7 +87,7 @@ public record Change(
         baseVersion,
         metadata.hash().getChecksum(),
         metadata.recordBytes(),
-        payload,
+        frame != null ? frame : payload,
         metadata.isTransactional(),
         mutation.inflatedDelta());
   }

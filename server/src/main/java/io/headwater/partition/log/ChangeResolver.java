@@ -1,6 +1,8 @@
 package io.headwater.partition.log;
 
 import io.headwater.binary.ByteReader;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.binary.ZstdFrames;
 import io.headwater.record.BasePatch;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -66,6 +68,9 @@ public final class ChangeResolver {
     return switch (logged.operation()) {
       case NONE -> KeyWrite.createWhole(change.key(), logged.previous(), new KeyState(next, null));
       case WHOLE -> createRebase(change, logged.previous(), next, logged.getPayload(change));
+      case COMPRESSED_WHOLE ->
+          createRebase(change, logged.previous(), next, decompressRecord(change))
+              .withBaseFrame(change.payload());
       case REBASE_BY_READ ->
           createRebase(
               change, logged.previous(), next, applyDelta(loadState(change, earlier), change));
@@ -163,6 +168,14 @@ public final class ChangeResolver {
       Change change, @Nullable KeyMetadata previous, KeyMetadata next, byte[] record) {
     return KeyWrite.createWhole(
         change.key(), previous, new KeyState(next, verifyRecord(change.key(), next, record)));
+  }
+
+  private static byte[] decompressRecord(Change change) {
+    try {
+      return ZstdFrames.decompressFrame(change.payload());
+    } catch (MalformedDataException exception) {
+      throw createChecksumException(change.key(), change.version());
+    }
   }
 
   private static byte[] applyDelta(KeyState held, Change change) {

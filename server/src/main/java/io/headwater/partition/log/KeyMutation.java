@@ -1,5 +1,6 @@
 package io.headwater.partition.log;
 
+import io.headwater.binary.ZstdFrames;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
@@ -21,6 +22,19 @@ public record KeyMutation(
   /** Returns {@link PartitionEntry#writes} of {@code mutations}. */
   public static byte[] encodeWrites(List<KeyMutation> mutations) {
     return LoggedWrite.encodeWrites(mutations);
+  }
+
+  /**
+   * Returns the form that is cheapest to log and to store, for a change that no queue needs. A new
+   * base needs no delta beside it, and if {@code compressing}, only the leader compresses it.
+   */
+  public KeyMutation optimizeForReplicas(boolean compressing) {
+    byte[] base = write.base();
+    if (base == null || base.length > LoggedWrite.MAX_LOGGED_REBASE_BYTES) {
+      return this;
+    }
+    byte[] frame = compressing ? ZstdFrames.tryCompressValue(base) : null;
+    return new KeyMutation(write.withBaseFrame(frame), next, null, null);
   }
 
   public Key key() {

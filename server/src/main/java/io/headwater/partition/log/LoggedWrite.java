@@ -34,11 +34,13 @@ record LoggedWrite(
     /** The payload is the patch from the key's previous record. */
     PATCH_FROM_PREVIOUS,
     /** Each replica reads the previous record, and stores the result of the delta as the base. */
-    REBASE_BY_READ
+    REBASE_BY_READ,
+    /** The payload is a Zstandard frame of the new base record. Needs {@code cluster_version} 2. */
+    COMPRESSED_WHOLE
   }
 
   /** Logging a larger record costs more than reading it. */
-  private static final int MAX_LOGGED_REBASE_BYTES = 64 << 10;
+  static final int MAX_LOGGED_REBASE_BYTES = 64 << 10;
 
   private static final int TYPICAL_METADATA_BYTES = 80;
   private static final byte[] NO_PAYLOAD = {};
@@ -88,7 +90,9 @@ record LoggedWrite(
     BasePatch patch = write.patch();
     Operation operation = Operation.NONE;
     byte[] payload = NO_PAYLOAD;
-    if (base != null && delta == null) {
+    if (write.baseFrame() != null) {
+      operation = Operation.COMPRESSED_WHOLE;
+    } else if (base != null && delta == null) {
       operation = Operation.WHOLE;
     } else if (base != null && base.length > MAX_LOGGED_REBASE_BYTES) {
       operation = Operation.REBASE_BY_READ;

@@ -15,6 +15,7 @@ import io.headwater.replication.protocol.SourceMessage;
 import io.headwater.replication.protocol.Statements;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.storage.KeyReads;
+import io.headwater.transport.ClusterVersionRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,9 @@ public final class StatementApplier {
     this.leader = context.leader();
     this.references = references;
     this.recentKeys = new Key[Math.ceilDiv(references.getWindowSize(), PAGE_SIZE)][];
+    if (context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5) {
+      context.getEntryBuilder().enableRecordCompression();
+    }
   }
 
   public DeferredDeletes getDeferredDeletes() {

@@ -61,9 +61,11 @@ final class RocksBatchEncoder {
   }
 
   private static Mutation encodeValue(Mutation mutation) {
-    return mutation instanceof Mutation.Put(Family family, byte[] key, byte[] value)
-            && family == Family.RECORDS
-        ? new Mutation.Put(family, key, ValueCompressor.encodeValue(family, value))
+    return mutation instanceof Mutation.Put put
+            && put.family() == Family.RECORDS
+            && !put.compressed()
+        ? new Mutation.Put(
+            put.family(), put.key(), ValueCompressor.encodeValue(put.family(), put.value()))
         : mutation;
   }
 }
