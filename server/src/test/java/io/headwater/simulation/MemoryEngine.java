@@ -90,6 +90,7 @@ public final class MemoryEngine implements Engine {
   private final SplittableRandom random;
   private final Executor flushExecutor;
   private final LongAdder keyReadCount = new LongAdder();
+  private final LongAdder snapshotStateReadCount = new LongAdder();
   private final LongAdder recordReadCount = new LongAdder();
   private final LongAdder pointReadCount = new LongAdder();
   private final MemoryRestoreArea restoreArea = new MemoryRestoreArea();
@@ -176,6 +177,11 @@ public final class MemoryEngine implements Engine {
     return keyReadCount.sum();
   }
 
+  /** Counts the point reads of the STATE family in snapshots. */
+  public long getSnapshotStateReadCount() {
+    return snapshotStateReadCount.sum();
+  }
+
   /** Counts the point reads of the RECORDS family outside snapshots. */
   public long getRecordReadCount() {
     return recordReadCount.sum();
@@ -204,6 +210,7 @@ public final class MemoryEngine implements Engine {
       public byte[] getValue(Family family, byte[] key) {
         checkReadable();
         keyReadCount.add(family == Family.STATE ? 0 : 1);
+        snapshotStateReadCount.add(family == Family.STATE ? 1 : 0);
         return getRows(family).getValue(key);
       }
 

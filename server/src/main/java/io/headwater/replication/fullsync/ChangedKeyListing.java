@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the keys of one range that changed after {@link GapTracker#getRepairedThrough}, in key
- * order and page by page. It reads the index of recent changes if that covers the gap, and
- * otherwise scans the metadata of the leaves that changed. One page is read at a time, in the
+ * order and page by page. It reads the index of recent changes if that covers the gap and is
+ * cheaper, and otherwise scans the metadata of the leaves that changed. One page is read at a time, in the
  * background.
  */
 final class ChangedKeyListing {
@@ -165,11 +165,12 @@ final class ChangedKeyListing {
     for (int group : SlotGroups.listGroups(range.getLeaves().getSlotGroups())) {
       if (page.acceptsSlotGroup(group)
           && !view.scanChangedKeys(group, repairedThrough, skippedThrough, page::addKey)) {
-        // The next page scans, and is charged for that.
-        readsIndex = false;
-        estimatedKeyCount = changedLeafKeyCount;
+        switchToScan();
         return new Page(List.of(), false);
       }
+    }
+    if (page.isScanCheaper(changedLeafKeyCount)) {
+      switchToScan();
     }
     List<Key> keys = page.getKeys();
     readKeyCount += keys.size();
@@ -186,6 +187,12 @@ final class ChangedKeyListing {
       lastListedKey = key;
     }
     return new Page(candidates, page.isLast());
+  }
+
+  /** The next page scans, and is charged for that. */
+  private void switchToScan() {
+    readsIndex = false;
+    estimatedKeyCount = changedLeafKeyCount;
   }
 
   private Page scanLeaves(PartitionView view, long maxBytes) {
