@@ -47,7 +47,8 @@ enum DeflateContainer {
       return switch (bytes[offset + 8]) {
         case 2 -> List.of(9);
         case 4 -> List.of(1);
-        default -> List.of(6, 5, 4, 3, 2);
+        // Java's GZIPOutputStream writes this header at every level.
+        default -> List.of(6, 5, 4, 3, 2, 7, 8, 9, 1);
       };
     }
 

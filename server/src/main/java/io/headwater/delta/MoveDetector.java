@@ -36,16 +36,29 @@ final class MoveDetector {
 
   static boolean hasMovedBytes(byte[] base, byte[] target, byte[] delta) {
     return base.length >= Long.BYTES
-        && countLiterals(delta) >= MIN_LITERAL_COUNT
+        && countReplacements(base, delta) >= MIN_LITERAL_COUNT
         && new MoveDetector(base, target).inspectEdits(delta);
   }
 
-  private static int countLiterals(byte[] delta) {
+  /** Counts the literals and the additions to a name, up to {@link #MIN_LITERAL_COUNT}. */
+  private static int countReplacements(byte[] base, byte[] delta) {
     int count = 0;
-    for (EditReader edit = new EditReader(delta); edit.readNextEdit(); ) {
-      count += edit.getType() == EditWriter.ADD ? 0 : 1;
+    int cursor = 0;
+    for (EditReader edit = new EditReader(delta); count < MIN_LITERAL_COUNT && edit.readNextEdit(); ) {
+      cursor += edit.getCopyLength();
+      boolean isAddition = edit.getType() == EditWriter.ADD;
+      count += !isAddition || isNumberInName(base, cursor) ? 1 : 0;
+      cursor = isAddition ? Decimals.findEnd(base, cursor) : cursor + (int) edit.getOperand();
     }
     return count;
+  }
+
+  /** Members such as {@code "item12":7} and {@code "12":7} move by additions to such numbers. */
+  private static boolean isNumberInName(byte[] base, int offset) {
+    int end = Decimals.findEnd(base, offset);
+    return end < base.length - Long.BYTES
+        && ((offset > 0 && Bytes.isLetter(base[offset - 1]))
+            || (base[end] == '"' && base[end + 1] == ':'));
   }
 
   private boolean inspectEdits(byte[] delta) {
@@ -57,6 +70,11 @@ final class MoveDetector {
       cursor += edit.getCopyLength();
       length += edit.getCopyLength();
       if (edit.getType() == EditWriter.ADD) {
+        if (isNumberInName(base, cursor)) {
+          skippedOffsets[getSlot(getSample(base, cursor))] = cursor;
+          literalBounds.add(length);
+          literalBounds.add(length + SAMPLE_BYTES / 2 + 1);
+        }
         cursor = Decimals.findEnd(base, cursor);
         length = Decimals.findEnd(target, length);
         continue;

@@ -34,7 +34,15 @@ class InflatedDeltasTest {
   @Test
   void reproducesAGzipValueThatGainsAnExpiryTime() throws IOException {
     assertSmallDelta(
-        createGzipRecord(1, Records.NO_EXPIRY), createGzipRecord(200, 1_800_000_000_000L));
+        createGzipRecord(1, Records.NO_EXPIRY, 6), createGzipRecord(200, 1_800_000_000_000L, 6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void reproducesGzipValuesOfEveryLevel(int level) throws IOException {
+    assertSmallDelta(
+        createGzipRecord(1, Records.NO_EXPIRY, level),
+        createGzipRecord(200, Records.NO_EXPIRY, level));
   }
 
   @Test
@@ -119,9 +127,13 @@ class InflatedDeltasTest {
     }
   }
 
-  private static byte[] createGzipRecord(int score, long expiryMillis) throws IOException {
+  private static byte[] createGzipRecord(int score, long expiryMillis, int level) throws IOException {
     var value = new ByteArrayOutputStream();
-    try (var output = new GZIPOutputStream(value)) {
+    try (var output = new GZIPOutputStream(value) {
+          {
+            def.setLevel(level);
+          }
+        }) {
       output.write(buildDocument(score, FIELD_COUNT));
     }
     return Records.createRecord(0, expiryMillis, value.toByteArray(), 0, value.size());

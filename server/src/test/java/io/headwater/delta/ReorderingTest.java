@@ -17,6 +17,7 @@ import io.headwater.workload.GameData;
 import io.headwater.workload.ValueFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -57,6 +58,23 @@ class ReorderingTest {
             () -> Deltas.applyDelta(createRecord("[1,2]"), HexFormat.of().parseHex(delta)))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void reordersMembersWhoseNamesDifferOnlyInANumber(int firstNumber) {
+    List<String> members = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      members.add("\"item%d\":%d".formatted(firstNumber * (1 + index), random.nextInt(100)));
+    }
+    byte[] base = createRecord("{" + String.join(",", members) + "}");
+    Collections.shuffle(members, random);
+    byte[] target = createRecord("{" + String.join(",", members) + "}");
+
+    byte[] delta = Deltas.encodeDelta(base, target);
+
+    assertThat(Deltas.applyDelta(base, delta)).isEqualTo(target);
+    assertThat(delta.length).isLessThan(2 * members.size() + 16);
   }
 
   /** The three changed values of a write take 6 bytes in JSON. */
