@@ -6,6 +6,7 @@ import io.headwater.bench.load.LoadGenerator;
 import io.headwater.bench.load.RunClock;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.BenchmarkPlan.Fault;
+import io.headwater.bench.recording.BenchmarkPlan.Outage;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.RunRecording.Fullsync;
 import io.headwater.bench.recording.RunRecording.Rebuild;
@@ -33,6 +34,16 @@ final class LoadScenario {
   /** The kills follow the heal by this share of the cut, well before any catch-up can end. */
   private static final double KILL_DELAY_FRACTION = 0.05;
 
+  /**
+   * Shares of the outage. On a full link, about half of the slot groups are repaired in between.
+   */
+  private static final double FIRST_HEAL_FRACTION = 0.7;
+
+  private static final double SECOND_CUT_FRACTION = 0.76;
+
+  /** The share of the outage for which a sink is paused before the cut. */
+  private static final double PAUSE_FRACTION = 0.25;
+
   private final BenchmarkPlan plan;
   private final BenchmarkPlan.Schedule schedule;
   private final Sites sites;
@@ -43,6 +54,7 @@ final class LoadScenario {
   private final List<Restart> restarts = new ArrayList<>();
   private final List<SearchStep> searchSteps = new ArrayList<>();
   private @Nullable Interval cut;
+  private @Nullable Interval linkUp;
   private @Nullable Fullsync fullsync;
   private @Nullable FutureTask<Rebuild> runningRebuild;
   private @Nullable Rebuild rebuild;
@@ -72,7 +84,7 @@ final class LoadScenario {
       case SEARCH -> runSearch();
     }
     return new Timeline(
-        preloadSeconds, cut, clock.getSeconds(), restarts, fullsync, rebuild, searchSteps);
+        preloadSeconds, cut, linkUp, clock.getSeconds(), restarts, fullsync, rebuild, searchSteps);
   }
 
   private void runSteadyLoad() throws IOException, InterruptedException {
@@ -106,10 +118,12 @@ final class LoadScenario {
 
   private void runCut() throws IOException, InterruptedException {
     clock.sleepUntil(schedule.steadySeconds());
-    output.accept(
-        "Cutting the source off from the sinks for %.0f s".formatted(schedule.cutSeconds()));
     double cutStart = clock.getSeconds();
-    sites.setLinkCut(true);
+    switch (schedule.outage()) {
+      case SINGLE_CUT -> cutLink(0, 1);
+      case SECOND_CUT -> cutLinkTwice();
+      case PAUSED_SINK -> pauseSinkAndCutLink();
+    }
     if (schedule.restartDuringCut()) {
       // The restarts begin after the first quarter of the cut, when the queue has overflowed.
       List<String> nodes = sites.listNodeNames(0);
@@ -131,6 +145,13 @@ final class LoadScenario {
     }
     double deadline =
         schedule.steadySeconds() + schedule.cutSeconds() + schedule.catchUpTimeoutSeconds();
+    if (schedule.outage() == Outage.PAUSED_SINK && admin.hasAddresses()) {
+      admin.waitForSinks(
+          plan.cluster().siteCount() - 2,
+          Duration.ofSeconds((long) (deadline - clock.getSeconds())),
+          output);
+      setLastSinkPaused(false);
+    }
     if (waitUntilCurrent(heal, schedule.settleSeconds(), deadline)) {
       output.accept("The sinks have been current for %.0f s".formatted(schedule.settleSeconds()));
       if (plan.load().slotRangeCount() == 1 || waitForAllSlots(deadline)) {
@@ -146,6 +167,45 @@ final class LoadScenario {
     do {
       finishLatencyWindow();
     } while (!isCurrent(heal, schedule.settleSeconds()) && clock.getSeconds() < deadline);
+  }
+
+  private void cutLinkTwice() throws IOException, InterruptedException {
+    cutLink(0, FIRST_HEAL_FRACTION);
+    clock.sleepUntil(computeOutageTime(FIRST_HEAL_FRACTION));
+    output.accept("Healing the link until the second cut");
+    double startSeconds = clock.getSeconds();
+    sites.setLinkCut(false);
+    cutLink(SECOND_CUT_FRACTION, 1);
+    linkUp = new Interval(startSeconds, clock.getSeconds());
+  }
+
+  private void pauseSinkAndCutLink() throws IOException, InterruptedException {
+    double startSeconds = clock.getSeconds();
+    if (admin.hasAddresses()) {
+      setLastSinkPaused(true);
+    }
+    cutLink(PAUSE_FRACTION, 1);
+    linkUp = new Interval(startSeconds, clock.getSeconds());
+  }
+
+  /** Returns once the link is cut. The caller heals it at {@code endFraction} of the outage. */
+  private void cutLink(double startFraction, double endFraction)
+      throws IOException, InterruptedException {
+    clock.sleepUntil(computeOutageTime(startFraction));
+    output.accept(
+        "Cutting the source off from the sinks for %.0f s"
+            .formatted((endFraction - startFraction) * schedule.cutSeconds()));
+    sites.setLinkCut(true);
+  }
+
+  private double computeOutageTime(double fraction) {
+    return schedule.steadySeconds() + fraction * schedule.cutSeconds();
+  }
+
+  private void setLastSinkPaused(boolean paused) throws IOException {
+    String sinkName = sites.getAddresses().getLast().name();
+    output.accept((paused ? "Pausing " : "Resuming ") + sinkName);
+    admin.setSinkPaused(sinkName, paused);
   }
 
   /** With slot ranges, the lag that this process measures covers only a part of the slots. */

@@ -8,6 +8,7 @@ import io.headwater.bench.load.SlotRanges;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.BenchmarkPlan.Fault;
 import io.headwater.bench.recording.BenchmarkPlan.Mode;
+import io.headwater.bench.recording.BenchmarkPlan.Outage;
 import io.headwater.bench.recording.BenchmarkPlan.Recovery;
 import io.headwater.config.NodeConfig;
 import io.headwater.config.Units;
@@ -70,6 +71,11 @@ final class PlanOptions {
       names = "--recovery",
       description = "default, or overflow: a small queue, and source restarts during the cut.")
   Recovery recovery = Recovery.DEFAULT;
+
+  @Option(
+      names = "--outage",
+      description = "single-cut; second-cut, during a catch-up; or paused-sink, before the cut.")
+  Outage outage = Outage.SINGLE_CUT;
 
   @Option(names = "--workload", description = "The writers: sessions, sparse, zipf or uniform.")
   Writers writers = Writers.SESSIONS;
@@ -203,6 +209,9 @@ final class PlanOptions {
     BenchmarkPlan.Load load = createLoad(machine);
     BenchmarkPlan.Schedule schedule = createSchedule();
     requireRange("--sites", siteCount, mode == Mode.CUT ? 2 : 1, 26);
+    if (outage == Outage.PAUSED_SINK) {
+      requireRange("--sites (with --outage paused-sink)", siteCount, 3, 26);
+    }
     // Sessions and byte bounds scale with the writes of the cut; a run without one uses its
     // default.
     double cutWriteCount = load.writesPerSecond() * schedule.cutSeconds();
@@ -278,15 +287,20 @@ final class PlanOptions {
     if (fault != Fault.NONE && (mode != Mode.STEADY || processCount > 1)) {
       throw new IllegalArgumentException("--fault requires --mode steady and --processes 1");
     }
+    boolean restarts = requireNonNullElse(restartDuringCut, recovery == Recovery.OVERFLOW);
+    if (outage != Outage.SINGLE_CUT && (mode != Mode.CUT || restarts)) {
+      throw new IllegalArgumentException("--outage requires --mode cut and --no-restarts");
+    }
     double defaultTimeout = (processCount > 1 ? 1 : 3) * cutSeconds + settleSeconds;
     return new BenchmarkPlan.Schedule(
         parseSeconds("--warm-up", warmUp, profile.warmUpSeconds),
         steadySeconds,
         cutSeconds,
+        outage,
         settleSeconds,
         parseSeconds("--catch-up-timeout", catchUpTimeout, defaultTimeout),
         processCount > 1,
-        requireNonNullElse(restartDuringCut, recovery == Recovery.OVERFLOW),
+        restarts,
         killDuringCatchUp,
         fault,
         rebuild);

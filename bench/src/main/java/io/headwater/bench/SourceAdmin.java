@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceAdmin {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FULLSYNC_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PAUSE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REBUILD_TIMEOUT = Duration.ofDays(1);
   private static final int POLL_INTERVAL_MILLIS = 250;
   private static final int POLLS_PER_MESSAGE = 20;
@@ -105,6 +106,12 @@ final class SourceAdmin {
     } catch (IOException e) {
       return new Fullsync((clock.getMillis() - startMillis) / 1000.0, 0, 0, e.toString());
     }
+  }
+
+  void setSinkPaused(String sinkName, boolean paused) throws IOException {
+    selectClient()
+        .postJson(
+            paused ? "/v1/sink/pause" : "/v1/sink/resume", Map.of("sink", sinkName), PAUSE_TIMEOUT);
   }
 
   /** Rebuilds the hash trees of all replicas, and times it from outside. */

@@ -44,7 +44,8 @@ final class MoveDetector {
   private static int countReplacements(byte[] base, byte[] delta) {
     int count = 0;
     int cursor = 0;
-    for (EditReader edit = new EditReader(delta); count < MIN_LITERAL_COUNT && edit.readNextEdit(); ) {
+    for (EditReader edit = new EditReader(delta);
+        count < MIN_LITERAL_COUNT && edit.readNextEdit(); ) {
       cursor += edit.getCopyLength();
       boolean isAddition = edit.getType() == EditWriter.ADD;
       count += !isAddition || isNumberInName(base, cursor) ? 1 : 0;

@@ -127,9 +127,11 @@ class InflatedDeltasTest {
     }
   }
 
-  private static byte[] createGzipRecord(int score, long expiryMillis, int level) throws IOException {
+  private static byte[] createGzipRecord(int score, long expiryMillis, int level)
+      throws IOException {
     var value = new ByteArrayOutputStream();
-    try (var output = new GZIPOutputStream(value) {
+    try (var output =
+        new GZIPOutputStream(value) {
           {
             def.setLevel(level);
           }

@@ -4,6 +4,7 @@ import io.headwater.workload.FillerData;
 import io.headwater.workload.GameData;
 import io.headwater.workload.WorkloadConfig;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -57,6 +58,21 @@ public record BenchmarkPlan(
     RESTART
   }
 
+  /** How the outage of {@link Mode#CUT} differs from one cut of all sinks. */
+  public enum Outage {
+    SINGLE_CUT,
+    /** The link returns during the outage, and is cut again before the sinks have caught up. */
+    SECOND_CUT,
+    /** The last sink is paused before the cut, and resumed once the others have caught up. */
+    PAUSED_SINK;
+
+    /** Returns the value of {@code --outage}. */
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
   /**
    * Rates are totals over all processes and sites; {@code threadCount} is per process.
    *
@@ -92,6 +108,7 @@ public record BenchmarkPlan(
       double warmUpSeconds,
       double steadySeconds,
       double cutSeconds,
+      Outage outage,
       double settleSeconds,
       double catchUpTimeoutSeconds,
       boolean fixedDuration,

@@ -29,7 +29,7 @@ public record RunRecording(
     Comparison comparison,
     List<ResourceSample> resources,
     List<StatusSample> statuses) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -43,6 +43,8 @@ public record RunRecording(
    * What the controller did.
    *
    * @param preloadSeconds until the sinks held the initial data set
+   * @param cut from the start of the outage until its last heal
+   * @param linkUp the part of {@code cut} in which the link was up; null if there was none
    * @param endSeconds the end of the load
    * @param restarts each from the signal until the node was ready again
    * @param fullsync a fullsync of equal sites under load; null if none was started
@@ -51,6 +53,7 @@ public record RunRecording(
   public record Timeline(
       double preloadSeconds,
       @Nullable Interval cut,
+      @Nullable Interval linkUp,
       double endSeconds,
       List<Restart> restarts,
       @Nullable Fullsync fullsync,

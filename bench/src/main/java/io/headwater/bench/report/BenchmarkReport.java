@@ -84,7 +84,11 @@ public record BenchmarkReport(
     String course =
         plan.mode() == BenchmarkPlan.Mode.CUT
             ? formatNumber(plan.schedule().cutSeconds())
-                + " s cut, "
+                + switch (plan.schedule().outage()) {
+                  case SINGLE_CUT -> " s cut, ";
+                  case SECOND_CUT -> " s outage with a second cut, ";
+                  case PAUSED_SINK -> " s outage with a paused sink, ";
+                }
                 + plan.recovery()
                 + " recovery"
             : plan.mode().name();

@@ -32,7 +32,7 @@ public record LinkFigures(
       double reverseUtilization) {}
 
   /**
-   * The cost of the writes that the sinks missed.
+   * The cost of the writes of the outage, including what was sent before its last heal.
    *
    * @param netBytesPerMissedWritePerSink after subtracting the new writes at their steady cost; a
    *     lower bound, because fullsync withholds many of them
@@ -77,11 +77,12 @@ public record LinkFigures(
       double tenthSeconds = phases.catchUp().computeDurationSeconds() / 10;
       lastTenthUtilization =
           computeUtilization(run, new Interval(endSeconds - tenthSeconds, endSeconds), true);
+      double repairBytes = bytesPerSink + countOutageBytes(run) / sinkCount;
       repair =
           new Repair(
               missedCount,
-              roundFigure((bytesPerSink - newCount * steady.bytesPerWritePerSink) / missedCount),
-              roundFigure(bytesPerSink / missedCount));
+              roundFigure((repairBytes - newCount * steady.bytesPerWritePerSink) / missedCount),
+              roundFigure(repairBytes / missedCount));
       transferSeconds =
           roundFigure(bytesPerSink * sinkCount / run.plan().cluster().computeLinkBytesPerSecond());
     }
@@ -119,6 +120,11 @@ public record LinkFigures(
         roundFigure(countBytes(run, interval, false) / deliveryCount),
         computeUtilization(run, interval, true),
         computeUtilization(run, interval, false));
+  }
+
+  private static double countOutageBytes(RunRecording run) {
+    Interval linkUp = run.timeline().linkUp();
+    return linkUp == null ? 0 : countBytes(run, linkUp, true);
   }
 
   private static long countWrites(RunRecording run, Interval interval) {

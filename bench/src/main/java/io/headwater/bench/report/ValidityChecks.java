@@ -5,11 +5,13 @@ import io.headwater.bench.recording.ErrorLog;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.ResourceSample;
 import io.headwater.bench.recording.RunRecording;
+import io.headwater.bench.recording.StatusSample;
 import io.headwater.bench.report.Condition.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,26 @@ final class ValidityChecks {
           resources.queueOverflowCount() + " overflows, minimum 1",
           false);
     }
+    Interval linkUp = run.timeline().linkUp();
+    if (linkUp != null) {
+      checkOutage(linkUp);
+    }
+  }
+
+  /** Requires the last status of a sink before the last cut to show what {@code --outage} needs. */
+  private void checkOutage(Interval linkUp) {
+    Map<String, StatusSample> lastStatuses = new TreeMap<>();
+    run.statuses().stream()
+        .filter(status -> status.request().overlapsInterval(linkUp))
+        .forEach(status -> lastStatuses.put(status.sink(), status));
+    List<String> states = lastStatuses.values().stream().map(StatusSample::state).toList();
+    String expectedState =
+        run.plan().schedule().outage() == BenchmarkPlan.Outage.PAUSED_SINK ? "paused" : "fullsync";
+    addCondition(
+        "sink_state_before_last_cut",
+        run.statuses().isEmpty() ? null : states.contains(expectedState),
+        states + ", expected one " + expectedState,
+        false);
   }
 
   private void checkAnswers() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.headwater.bench.recording.BenchmarkPlan;
 import io.headwater.bench.recording.Interval;
 import io.headwater.bench.recording.RunRecording;
+import io.headwater.bench.recording.StatusSample;
 import io.headwater.bench.report.Condition.Verdict;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class BenchmarkReportTest {
@@ -50,6 +52,39 @@ class BenchmarkReportTest {
     assertThat(report.resources().phases().get("catch_up").cpuSeconds()).containsEntry("a", 5.0);
     assertThat(report.resources().phases().get("cut").diskGrowthMb()).containsEntry("a-1", 40.0);
     assertThat(report.resources().cpuMicrosPerWrite()).isNull();
+  }
+
+  @Test
+  void addsTheBytesBeforeASecondCutToTheRepair() {
+    run.outage = BenchmarkPlan.Outage.SECOND_CUT;
+    run.linkUp = new Interval(48, 50);
+    run.resources.replaceAll(
+        sample ->
+            createSample(
+                (int) sample.timeSeconds(),
+                sample.link().sentBytes() + (sample.timeSeconds() >= 49 ? 800_000 : 0),
+                1000));
+
+    assertThat(run.computeReport().link().repair())
+        .isEqualTo(new LinkFigures.Repair(40_000, 47.5, 60));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SECOND_CUT, fullsync, PASS",
+    "SECOND_CUT, streaming, FAIL",
+    "PAUSED_SINK, paused, PASS",
+    "PAUSED_SINK, fullsync, FAIL"
+  })
+  void requiresTheSinkStateOfTheOutage(BenchmarkPlan.Outage outage, String state, Verdict verdict) {
+    run.outage = outage;
+    run.linkUp = new Interval(48, 50);
+    run.statuses.add(new StatusSample(new Interval(49.5, 49.6), "b", state, 30, 0, 0));
+
+    assertThat(run.computeReport().conditions())
+        .filteredOn(condition -> condition.name().equals("sink_state_before_last_cut"))
+        .extracting(Condition::verdict)
+        .containsExactly(verdict);
   }
 
   @Test

@@ -33,6 +33,8 @@ final class SyntheticRun {
   BenchmarkPlan.Recovery recovery = BenchmarkPlan.Recovery.DEFAULT;
   BenchmarkPlan.Fault fault = BenchmarkPlan.Fault.NONE;
   BenchmarkPlan.Mode mode = BenchmarkPlan.Mode.CUT;
+  BenchmarkPlan.Outage outage = BenchmarkPlan.Outage.SINGLE_CUT;
+  Interval linkUp;
   boolean rebuild;
   int processCount = 1;
   int processIndex;
@@ -104,7 +106,8 @@ final class SyntheticRun {
             new WorkloadConfig(1, 100, WorkloadConfig.Writers.ZIPF, ValueFormat.JSON),
             0,
             new BenchmarkPlan.Load(1000, 3000, false, false, 0, 1, 1, processCount),
-            new BenchmarkPlan.Schedule(0, 20, 40, 10, 120, false, false, false, fault, rebuild),
+            new BenchmarkPlan.Schedule(
+                0, 20, 40, outage, 10, 120, false, false, false, fault, rebuild),
             new BenchmarkPlan.Cluster(
                 3, 3, 3.2, List.of(80.0), MEMORY_BOUND_BYTES, true, QUEUE_BOUND_BYTES, Map.of()));
     return new RunRecording(
@@ -117,6 +120,7 @@ final class SyntheticRun {
             mode == BenchmarkPlan.Mode.CUT && fault == BenchmarkPlan.Fault.NONE
                 ? new Interval(20, 60)
                 : null,
+            linkUp,
             END_SECONDS,
             restarts,
             null,

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the keys of one range that changed after {@link GapTracker#getRepairedThrough}, in key
  * order and page by page. It reads the index of recent changes if that covers the gap and is
- * cheaper, and otherwise scans the metadata of the leaves that changed. One page is read at a time, in the
- * background.
+ * cheaper, and otherwise scans the metadata of the leaves that changed. One page is read at a time,
+ * in the background.
  */
 final class ChangedKeyListing {
   /** A range grows until its listing reads this many keys, unless one slot group has more. */

@@ -61,7 +61,8 @@ final class ChangedKeyPage {
    */
   boolean isScanCheaper(long storedKeyCount) {
     double laterPageCount = (double) omittedEntryCount / (double) Math.max(1, pageEntryCount);
-    return laterPageCount * (double) entryCount > (double) (ENTRIES_PER_SCANNED_KEY * storedKeyCount);
+    return laterPageCount * (double) entryCount
+        > (double) (ENTRIES_PER_SCANNED_KEY * storedKeyCount);
   }
 
   /** Returns whether {@code slotGroup} can still contribute, if the groups arrive in order. */
