@@ -37,5 +37,8 @@ Three equal nodes took 77.8, 76.0 and 77.5% of a core. The first node, which alw
   ZGC still starts a collection early enough for twice the mean allocation rate, and no allocation stalled, the preload included. Nodes below 2 GiB keep their target, because their heap's limit exceeds its share.
 - **Huge pages.** ZGC's heap is a `memfd`, for which `-XX:+UseTransparentHugePages` needs `shmem_enabled`; its usual value is `never`. `MADV_COLLAPSE` works regardless.
   The first pass took 4 to 10 s per GiB on this host, which maps a guest's memory at its first use, and a later one 13 ms. It starts once the node has allocated the size of its heap, so an idle node stays small.
+- **Compiled code** moves to huge pages in the same passes. In a third run, a node took 0.99 and 1.00 of the first node's CPU time before that, and 0.93 to 0.96 in six windows afterwards.
+  `-XX:+UseTransparentHugePages` did the same for the code, but warns about the heap at each start. Collapsing all other resident memory too saved about 2% more, and was not built: freed blocks would stay resident.
+  Longer prefetches at allocation changed nothing.
 
 Wrong guess: that large arrays make the allocation rate look erratic, so that ZGC collects early. Its log shows a deviation of 3%.

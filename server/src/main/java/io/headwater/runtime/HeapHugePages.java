@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves ZGC's heap to huge pages. That heap is shared memory, for which most distributions disable
- * {@code -XX:+UseTransparentHugePages}, whereas {@code MADV_COLLAPSE} needs only Linux 6.1
- * (journal/decisions/garbage-collection.md).
+ * Moves ZGC's heap and the heaps of compiled code to huge pages. The former is shared memory, for
+ * which most distributions disable {@code -XX:+UseTransparentHugePages}, whereas {@code
+ * MADV_COLLAPSE} needs only Linux 6.1 (journal/decisions/garbage-collection.md).
  */
 public final class HeapHugePages {
   /** A range of virtual addresses. */
@@ -27,10 +27,14 @@ public final class HeapHugePages {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapHugePages.class);
   private static final Path MAPS_FILE = Path.of("/proc/self/maps");
   private static final String HEAP_FILE_NAME = "/memfd:java_heap";
+
+  /** Only compiled code is both writable and executable. */
+  private static final String CODE_PERMISSIONS = " rwxp ";
+
   private static final int MADV_COLLAPSE = 25;
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** Further passes cover the heap's growth, and the pages that were busy. */
+  /** Further passes cover the heaps' growth, and the pages that were busy. */
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
 
   private static final LibcFunction MADVISE =
@@ -57,10 +61,10 @@ public final class HeapHugePages {
     }
   }
 
-  /** Returns the mappings of the heap among the {@code lines} of {@link #MAPS_FILE}. */
+  /** Returns the mappings of the heaps among the {@code lines} of {@link #MAPS_FILE}. */
   static List<Mapping> findHeapMappings(List<String> lines) {
     return lines.stream()
-        .filter(line -> line.contains(HEAP_FILE_NAME))
+        .filter(line -> line.contains(HEAP_FILE_NAME) || line.contains(CODE_PERMISSIONS))
         .map(
             line -> {
               String[] fields = line.split("[- ]", 3);
