@@ -30,8 +30,8 @@ public interface KeyValueService {
   void submitReads(int partition, boolean followerAllowed, List<? extends Operation> operations);
 
   /**
-   * Runs operations on the source's leader, in the order of submission, and completes each once a
-   * majority has synced its changes. They may also only read.
+   * Runs operations on the source's leader, those of one slot in the order of submission, and
+   * completes each once a majority has synced its changes. They may also only read.
    */
   void submitWrites(int partition, List<? extends Operation> operations);
 

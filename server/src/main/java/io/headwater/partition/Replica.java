@@ -119,7 +119,7 @@ public final class Replica implements ReadPipeline.Host {
     this.queue = new ChangeQueue(store);
     this.retainedSnapshot = new RetainedSnapshot(store, retainedMaxBytes);
     this.readBarrier = new ReadBarrier(this::getRaftGroup, context.clock());
-    this.prefetcher = new Prefetcher(store, scheduler);
+    this.prefetcher = new Prefetcher(store, scheduler, this::acceptWrites);
     this.restartGate =
         new RestartReadGate(barrierStatus, pauseDetector, scheduler, context.clock());
     this.reads = new ReadPipeline(this, restartGate);
@@ -196,8 +196,7 @@ public final class Replica implements ReadPipeline.Host {
 
   @Override
   public void submitWrites(List<? extends Operation> operations) {
-    scheduler.executeInBatch(
-        () -> prefetcher.runAfterPrefetch(operations, () -> acceptWrites(operations)));
+    scheduler.executeInBatch(() -> prefetcher.submitOperations(operations));
   }
 
   private void acceptWrites(List<? extends Operation> operations) {

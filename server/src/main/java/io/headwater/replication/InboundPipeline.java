@@ -310,7 +310,7 @@ final class InboundPipeline {
   /** Returns whether the keys of {@code next} are loaded; otherwise resumes once they are. */
   private boolean tryLoadKeys(Received next) {
     long offset = next.packet.offset();
-    if (prefetchedOffset == loadedOffset && context.getStore().isReadingFromDevice()) {
+    if (prefetchedOffset == loadedOffset) {
       startPrefetch();
     }
     return offset <= loadedOffset || prefetchedOffset == loadedOffset;

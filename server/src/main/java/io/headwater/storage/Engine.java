@@ -97,9 +97,8 @@ public interface Engine extends EngineView {
     task.run();
   }
 
-  /** Returns whether many recent reads of {@link #runReads} and {@link #startReads} were slow. */
-  boolean isReadingFromDevice();
+  MemoryView getMemoryView();
 
-  /** Like {@link #runReads}, but on other threads only. If none is free, it skips the reads. */
+  /** Like {@link #runReads}, but on other threads only. */
   CompletableFuture<Void> startReads(int count, IntConsumer read);
 }

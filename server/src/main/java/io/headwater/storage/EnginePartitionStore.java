@@ -10,7 +10,6 @@ import io.headwater.record.KeyMetadata;
 import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
-import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.cache.RecordCache;
 import io.headwater.storage.recent.EntryContext;
 import java.util.ArrayList;
@@ -130,17 +129,11 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
-  public boolean isReadingFromDevice() {
-    return engine.isReadingFromDevice();
-  }
-
-  @Override
   public CompletableFuture<Void> prefetchKeys(KeyReads reads) {
-    List<Runnable> loads = keyRows.createLoads(reads);
-    // The read that follows meets the same failure, and reports it.
-    return engine
-        .startReads(loads.size(), index -> RequestBudget.tryRunSmallRead(loads.get(index)))
-        .exceptionally(_ -> null);
+    List<Runnable> loads = keyRows.prefetchFromMemory(reads);
+    return loads.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : engine.startReads(loads.size(), index -> loads.get(index).run());
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.headwater.record.KeyState;
 import io.headwater.record.Records;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.cache.CacheShard;
+import io.headwater.storage.cache.CacheShard.CachedMetadata;
 import io.headwater.storage.cache.RecordCache;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,7 +51,14 @@ final class KeyRows {
 
   @Nullable KeyState getState(Key key) {
     KeyState state = useCachedState(key);
-    return state != null ? state : loadState(key, /* absenceCached= */ false);
+    if (state != null) {
+      return state;
+    }
+    CachedMetadata prefetched = getShard(key).getPrefetchedMetadata(cacheOwner, key);
+    if (prefetched == null || hasRecord(prefetched.metadata())) {
+      return loadState(key, /* absenceCached= */ false);
+    }
+    return prefetched.metadata() == null ? null : new KeyState(prefetched.metadata(), null);
   }
 
   byte @Nullable [] findCachedRecord(Key key) {
@@ -84,8 +92,8 @@ final class KeyRows {
   }
 
   @Nullable KeyMetadata getMetadata(Key key) {
-    KeyMetadata metadata = getShard(key).getMetadata(cacheOwner, key);
-    return metadata != null ? metadata : buffer.getCurrentView().getMetadata(key);
+    CachedMetadata cached = getShard(key).getMetadata(cacheOwner, key);
+    return cached != null ? cached.metadata() : buffer.getCurrentView().getMetadata(key);
   }
 
   /**
@@ -96,22 +104,25 @@ final class KeyRows {
     return buffer.isUnchangedSince(snapshot.view.changes(), key);
   }
 
-  /**
-   * Returns tasks that load the uncached keys of {@code reads}. Their budget refuses large records.
-   */
-  List<Runnable> createLoads(KeyReads reads) {
-    List<Runnable> loads = new ArrayList<>();
-    for (Key key : reads.recordKeys()) {
-      if (!getShard(key).containsState(cacheOwner, key)) {
-        loads.add(() -> getState(key));
-      }
-    }
-    for (Key key : reads.metadataKeys()) {
-      if (!getShard(key).containsState(cacheOwner, key)) {
-        loads.add(() -> getMetadata(key));
-      }
-    }
+  /** Caches the keys of {@code reads} that need no disk, and returns a task for each other one. */
+  List<Runnable> prefetchFromMemory(KeyReads reads) {
+    List<Runnable> loads = new ArrayList<>(0);
+    reads.recordKeys().forEach(key -> prefetchKey(key, /* recordRead= */ true, loads));
+    reads.metadataKeys().forEach(key -> prefetchKey(key, /* recordRead= */ false, loads));
     return loads;
+  }
+
+  private void prefetchKey(Key key, boolean recordRead, List<Runnable> loads) {
+    if (getShard(key).containsState(cacheOwner, key)) {
+      return;
+    }
+    CachedMetadata prefetched = getShard(key).getPrefetchedMetadata(cacheOwner, key);
+    if (prefetched == null || (recordRead && isPrefetchable(prefetched.metadata()))) {
+      var prefetch = new Prefetch(key, recordRead);
+      if (!prefetch.tryLoadKey(buffer.getCurrentMemoryView())) {
+        loads.add(prefetch::loadFromDisk);
+      }
+    }
   }
 
   /**
@@ -180,10 +191,7 @@ final class KeyRows {
   }
 
   private @Nullable LoadedState loadRows(Key key, boolean absenceCached, boolean cacheUsed) {
-    if (!cacheInUse) {
-      cacheInUse = true;
-    }
-    int owner = cacheOwner;
+    int owner = startLoad();
     BooleanSupplier unchanged = buffer.watchKey(key);
     LoadedState loaded;
     try {
@@ -194,8 +202,25 @@ final class KeyRows {
         loaded = readRows(snapshot.view, key, cacheUsed);
       }
     }
-    byte[] record = loaded == null ? null : loaded.state.record();
-    if (loaded != null && record != null && loaded.patch != null) {
+    if (loaded != null && loaded.state.record() != null) {
+      cacheRecord(owner, key, loaded, unchanged);
+    } else if (absenceCached) {
+      getShard(key).putAbsence(owner, key, unchanged);
+    }
+    return loaded;
+  }
+
+  /** Returns the owner under which a load that starts now may store its result. */
+  private int startLoad() {
+    if (!cacheInUse) {
+      cacheInUse = true;
+    }
+    return cacheOwner;
+  }
+
+  private void cacheRecord(int owner, Key key, LoadedState loaded, BooleanSupplier unchanged) {
+    byte[] record = loaded.state.record();
+    if (record != null && loaded.patch != null) {
       getShard(key)
           .putRecord(
               owner,
@@ -205,10 +230,7 @@ final class KeyRows {
               loaded.patch,
               loaded.baseFrame,
               unchanged);
-    } else if (absenceCached && record == null) {
-      getShard(key).putAbsence(owner, key, unchanged);
     }
-    return loaded;
   }
 
   private CacheShard getShard(Key key) {
@@ -224,13 +246,19 @@ final class KeyRows {
     if (cachedState != null) {
       return new LoadedState(cachedState, null, null);
     }
+    MetadataRow row = readMetadataRow(view, key);
+    return row == null ? null : readRecord(view, key, row, cacheUsed);
+  }
+
+  private static @Nullable MetadataRow readMetadataRow(EngineView view, Key key) {
     byte[] rowKey = RowKeys.encodeKey(key);
     byte[] value = view.getValue(Family.METADATA, rowKey);
-    if (value == null) {
-      return null;
-    }
-    MetadataRow row = MetadataRow.decodeRow(rowKey, value);
+    return value == null ? null : MetadataRow.decodeRow(rowKey, value);
+  }
+
+  private LoadedState readRecord(EngineView view, Key key, MetadataRow row, boolean cacheUsed) {
     KeyMetadata metadata = row.metadata();
+    KeyState cachedState = null;
     if (cacheUsed) {
       cachedState =
           isLarge(metadata.recordBytes())
@@ -241,7 +269,8 @@ final class KeyRows {
       return new LoadedState(cachedState, null, null);
     }
     RequestBudget.getCurrent().reserveBytes(metadata.recordBytes());
-    BaseRecord base = MetadataRow.hasRecordRow(metadata) ? view.getBaseRecord(rowKey) : null;
+    BaseRecord base =
+        MetadataRow.hasRecordRow(metadata) ? view.getBaseRecord(RowKeys.encodeKey(key)) : null;
     KeyState state = row.assembleState(key, base == null ? null : base.value());
     cacheIfLarge(metadata, state.record());
     return new LoadedState(state, row.getBasePatch(), base == null ? null : base.frame());
@@ -261,5 +290,64 @@ final class KeyRows {
 
   private static boolean isLarge(int recordBytes) {
     return recordBytes >= Records.MIN_LARGE_BYTES;
+  }
+
+  private static boolean hasRecord(@Nullable KeyMetadata metadata) {
+    return metadata != null && !metadata.isTombstone();
+  }
+
+  /** No {@link RequestBudget} bounds concurrent prefetches, so they omit the records it counts. */
+  private static boolean isPrefetchable(@Nullable KeyMetadata metadata) {
+    return metadata != null
+        && hasRecord(metadata)
+        && metadata.recordBytes() < RequestBudget.MIN_COUNTED_BYTES;
+  }
+
+  /** The load of one key, which starts in memory and may continue on a thread that can wait. */
+  private final class Prefetch {
+    private final Key key;
+    private final boolean recordRead;
+    private final int owner = startLoad();
+    private final BooleanSupplier unchanged;
+    private @Nullable MetadataRow row;
+
+    Prefetch(Key key, boolean recordRead) {
+      this.key = key;
+      this.recordRead = recordRead;
+      unchanged = buffer.watchKey(key);
+    }
+
+    /** Starts over once if a checkpoint or a change of the key may have outdated the result. */
+    void loadFromDisk() {
+      var _ = unchanged.getAsBoolean() && tryLoadKey(buffer.getCurrentView());
+      if (!unchanged.getAsBoolean() && !getShard(key).containsState(cacheOwner, key)) {
+        var _ = new Prefetch(key, recordRead).tryLoadKey(buffer.getCurrentView());
+      }
+    }
+
+    /** Returns false if {@code view} is a memory view that lacks a row. */
+    boolean tryLoadKey(BufferedView view) {
+      try {
+        loadKey(view);
+      } catch (MemoryView.UncachedRowException _) {
+        return false;
+      } catch (RuntimeException _) {
+        // The read that follows meets the same failure, and reports it.
+      }
+      return true;
+    }
+
+    private void loadKey(BufferedView view) {
+      if (!recordRead) {
+        getShard(key).putMetadata(owner, key, view.getMetadata(key), unchanged);
+        return;
+      }
+      row = row != null ? row : readMetadataRow(view, key);
+      if (row != null && isPrefetchable(row.metadata())) {
+        cacheRecord(owner, key, readRecord(view, key, row, /* cacheUsed= */ true), unchanged);
+      } else {
+        getShard(key).putMetadata(owner, key, row == null ? null : row.metadata(), unchanged);
+      }
+    }
   }
 }

@@ -48,14 +48,8 @@ public interface PartitionStore extends PartitionView {
   boolean mayHaveBufferedChange(Key key);
 
   /**
-   * Returns whether cache misses currently wait for the device. Otherwise {@link #prefetchKeys}
-   * costs more in thread wakeups than it saves. Thread-safe.
-   */
-  boolean isReadingFromDevice();
-
-  /**
-   * Tries to bring the keys of {@code reads} into memory, on other threads. The result never fails.
-   * Thread-safe; does not wait for the disk.
+   * Tries to bring the keys of {@code reads} into the cache: at once if that needs no disk, and
+   * otherwise on other threads. The result never fails. Thread-safe; does not wait for the disk.
    */
   CompletableFuture<Void> prefetchKeys(KeyReads reads);
 

@@ -207,6 +207,11 @@ final class WriteBuffer implements EngineView {
     return createView(state, engine);
   }
 
+  /** Like {@link #getCurrentView}, over the engine's {@link MemoryView}. */
+  BufferedView getCurrentMemoryView() {
+    return createView(state, engine.getMemoryView());
+  }
+
   @Override
   public byte @Nullable [] getValue(Family family, byte[] key) {
     try (Snapshot snapshot = openSnapshot()) {

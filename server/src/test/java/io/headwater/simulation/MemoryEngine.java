@@ -8,6 +8,7 @@ import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Export;
 import io.headwater.storage.Family;
+import io.headwater.storage.MemoryView;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.PersistentMap;
 import io.headwater.storage.RestoreArea;
@@ -259,8 +260,13 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public boolean isReadingFromDevice() {
-    return readingFromDevice;
+  public MemoryView getMemoryView() {
+    return (family, key) -> {
+      if (readingFromDevice) {
+        throw new MemoryView.UncachedRowException();
+      }
+      return getValue(family, key);
+    };
   }
 
   public void setReadingFromDevice(boolean reading) {

@@ -18,8 +18,8 @@ final class KeyRowsTest {
   private static final Key KEY = createKey(0);
 
   @AutoClose private final RecordCache cache = new RecordCache(8 << 10);
-  private final WriteBuffer buffer =
-      new WriteBuffer(new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run));
+  private final MemoryEngine engine = new MemoryEngine(MemoryEngine.Image.EMPTY, 1, Runnable::run);
+  private final WriteBuffer buffer = new WriteBuffer(engine);
   private final KeyRows keyRows = new KeyRows(buffer, cache);
 
   @Test
@@ -45,6 +45,49 @@ final class KeyRowsTest {
         });
 
     assertThat(keyRows.getState(KEY).metadata().version()).isEqualTo(new Version(1, 3));
+  }
+
+  @Test
+  void creationReplacesAPrefetchedAbsenceAndIsNotCached() {
+    assertThat(keyRows.prefetchFromMemory(new KeyReads(List.of(KEY), List.of()))).isEmpty();
+
+    commitUpdates(List.of(appendUpdate(1)));
+
+    assertThat(keyRows.findCachedRecord(KEY)).isNull();
+    assertThat(keyRows.getMetadata(KEY)).isEqualTo(createState(1).metadata());
+    assertThat(keyRows.getState(KEY).record()).isEqualTo(createState(1).record());
+  }
+
+  @Test
+  void keyThatAClientHasReadStaysCachedThroughItsCreation() {
+    assertThat(keyRows.getRecord(KEY)).isNull();
+    assertThat(keyRows.prefetchFromMemory(new KeyReads(List.of(KEY), List.of()))).isEmpty();
+    assertThat(keyRows.findCachedRecord(KEY)).isEmpty();
+
+    commitUpdates(List.of(appendUpdate(1)));
+
+    assertThat(keyRows.findCachedRecord(KEY)).isEqualTo(createState(1).record());
+  }
+
+  @Test
+  void prefetchedMetadataDoesNotHideItsRecord() {
+    commitUpdates(List.of(appendUpdate(1)));
+
+    assertThat(keyRows.prefetchFromMemory(new KeyReads(List.of(), List.of(KEY)))).isEmpty();
+
+    assertThat(keyRows.findCachedRecord(KEY)).isNull();
+    assertThat(keyRows.getState(KEY).record()).isEqualTo(createState(1).record());
+  }
+
+  @Test
+  void queuedLoadCachesTheChangeThatOvertookIt() {
+    engine.setReadingFromDevice(true);
+    List<Runnable> loads = keyRows.prefetchFromMemory(new KeyReads(List.of(KEY), List.of()));
+    commitUpdates(List.of(appendUpdate(1)));
+
+    loads.getFirst().run();
+
+    assertThat(keyRows.findCachedRecord(KEY)).isEqualTo(createState(1).record());
   }
 
   private static KeyState createState(int sequence) {

@@ -1,36 +1,51 @@
 package io.headwater.partition.write;
 
 import io.headwater.keyspace.Operation;
+import io.headwater.record.Key;
+import io.headwater.record.SlotGroups;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.KeyReads;
 import io.headwater.storage.PartitionStore;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
- * While cache misses wait for the device, loads the keys of arriving commands on other threads, so
- * that the partition's thread does not wait (journal/decisions/write-back.md).
+ * Suspends each write whose keys need the disk until other threads have loaded them. Later
+ * operations of its slot group wait too, which keeps the order of each slot, and all others pass
+ * (journal/decisions/cache-misses.md). Confined to the partition's scheduler.
  */
 public final class Prefetcher {
   /**
-   * A task then reads by itself, so that a hung read shows as a stall of the partition's thread.
+   * The oldest operation then reads by itself, so that a hung read shows as a stall of the
+   * partition's scheduler.
    */
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private record WaitingTask(CompletableFuture<Void> prefetch, Runnable task) {}
+  private record SuspendedOperation(
+      Operation operation, long slotGroups, CompletableFuture<Void> prefetch) {}
 
   private final PartitionStore store;
   private final Scheduler scheduler;
+  private final Consumer<List<Operation>> consumer;
+  private final AtomicBoolean resumptionScheduled = new AtomicBoolean();
 
-  private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
+  /** In the order of submission. */
+  private List<SuspendedOperation> suspendedOperations = new ArrayList<>();
+
+  /** The slot groups of {@link #suspendedOperations}. */
+  private long blockedGroups = SlotGroups.NONE;
+
   private boolean timeoutScheduled;
 
-  public Prefetcher(PartitionStore store, Scheduler scheduler) {
+  /** {@code consumer} gets the operations once their keys are loaded. */
+  public Prefetcher(PartitionStore store, Scheduler scheduler, Consumer<List<Operation>> consumer) {
     this.store = store;
     this.scheduler = scheduler;
+    this.consumer = consumer;
   }
 
   static void addReads(Operation operation, KeyReads reads) {
@@ -38,51 +53,84 @@ public final class Prefetcher {
         .addAll(operation.getKeys());
   }
 
-  /**
-   * Runs {@code task} once the keys of {@code operations} are loaded, and after the tasks of
-   * earlier calls. Both this call and the task run on the partition's scheduler.
-   */
-  public void runAfterPrefetch(List<? extends Operation> operations, Runnable task) {
-    if (waitingTasks.isEmpty() && !store.isReadingFromDevice()) {
-      task.run();
-      return;
-    }
-    KeyReads reads = new KeyReads();
+  public void submitOperations(List<? extends Operation> operations) {
+    List<Operation> ready = new ArrayList<>(operations.size());
+    List<CompletableFuture<Void>> pendingPrefetches = new ArrayList<>(0);
     for (Operation operation : operations) {
+      KeyReads reads = new KeyReads();
       if (!LargeOperations.exceedsKeyLimit(operation)) {
         addReads(operation, reads);
       }
+      CompletableFuture<Void> prefetch = store.prefetchKeys(reads);
+      if (!prefetch.isDone()) {
+        pendingPrefetches.add(prefetch);
+      }
+      passOrSuspend(new SuspendedOperation(operation, getSlotGroups(operation), prefetch), ready);
     }
-    CompletableFuture<Void> prefetch = store.prefetchKeys(reads);
-    waitingTasks.add(new WaitingTask(prefetch, task));
-    if (prefetch.isDone()) {
-      runReadyTasks();
+    passOperations(ready);
+    for (CompletableFuture<Void> prefetch : pendingPrefetches) {
+      var _ = prefetch.thenRun(this::scheduleResumption);
+    }
+    scheduleTimeout();
+  }
+
+  /** An operation without keys, or with too many to visit, is ordered with all others. */
+  private static long getSlotGroups(Operation operation) {
+    if (operation.getKeys().isEmpty() || LargeOperations.exceedsKeyLimit(operation)) {
+      return SlotGroups.ALL;
+    }
+    long slotGroups = SlotGroups.NONE;
+    for (Key key : operation.getKeys()) {
+      slotGroups |= SlotGroups.createMask(key.getSlotGroup());
+    }
+    return slotGroups;
+  }
+
+  private void passOrSuspend(SuspendedOperation candidate, List<Operation> ready) {
+    if (candidate.prefetch.isDone() && (candidate.slotGroups & blockedGroups) == 0) {
+      ready.add(candidate.operation);
     } else {
-      var _ = prefetch.thenRun(() -> scheduler.execute(this::runReadyTasks));
-      scheduleTimeout();
+      suspendedOperations.add(candidate);
+      blockedGroups |= candidate.slotGroups;
     }
   }
 
-  /** One timer covers all waiting tasks, so a task waits for at most two timeouts. */
+  private void passOperations(List<Operation> ready) {
+    if (!ready.isEmpty()) {
+      consumer.accept(ready);
+    }
+  }
+
+  /** Thread-safe. One task resumes all operations whose reads have ended before it runs. */
+  private void scheduleResumption() {
+    if (!resumptionScheduled.getAndSet(true)) {
+      scheduler.execute(this::resumeOperations);
+    }
+  }
+
+  private void resumeOperations() {
+    resumptionScheduled.set(false);
+    List<SuspendedOperation> candidates = suspendedOperations;
+    suspendedOperations = new ArrayList<>();
+    blockedGroups = SlotGroups.NONE;
+    List<Operation> ready = new ArrayList<>();
+    candidates.forEach(candidate -> passOrSuspend(candidate, ready));
+    passOperations(ready);
+  }
+
+  /** Only one prefetch times out per period, so a long queue of reads does not move here. */
   private void scheduleTimeout() {
-    if (timeoutScheduled || waitingTasks.isEmpty()) {
+    if (timeoutScheduled || suspendedOperations.isEmpty()) {
       return;
     }
     timeoutScheduled = true;
-    var prefetches = waitingTasks.stream().map(WaitingTask::prefetch).toList();
+    CompletableFuture<Void> oldestPrefetch = suspendedOperations.getFirst().prefetch;
     scheduler.schedule(
         TIMEOUT,
         () -> {
           timeoutScheduled = false;
-          prefetches.forEach(prefetch -> prefetch.complete(null));
-          runReadyTasks();
+          oldestPrefetch.complete(null);
           scheduleTimeout();
         });
-  }
-
-  private void runReadyTasks() {
-    while (!waitingTasks.isEmpty() && waitingTasks.element().prefetch.isDone()) {
-      waitingTasks.remove().task.run();
-    }
   }
 }

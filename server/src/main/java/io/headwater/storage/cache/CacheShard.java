@@ -4,7 +4,9 @@ import static io.headwater.storage.cache.EntryStore.ABSENT;
 import static io.headwater.storage.cache.EntryStore.COMPRESSED_FLAG;
 import static io.headwater.storage.cache.EntryStore.INCOMPRESSIBLE_FLAG;
 import static io.headwater.storage.cache.EntryStore.LARGE_FLAG;
+import static io.headwater.storage.cache.EntryStore.METADATA_FLAG;
 import static io.headwater.storage.cache.EntryStore.MISSING_FLAG;
+import static io.headwater.storage.cache.EntryStore.TRANSIENT_FLAG;
 import static io.headwater.storage.cache.EntryStore.VALID_FLAG;
 
 import io.headwater.binary.ByteReader;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheShard {
   private static final byte[] NO_BYTES = {};
+
+  /** {@code metadata} is null if the key has neither a record nor a tombstone. */
+  public record CachedMetadata(@Nullable KeyMetadata metadata) {}
 
   /** A copy of an entry. {@code hot} is true if a compressed one should no longer be. */
   private record Copy(KeyMetadata metadata, byte[] body, @Nullable BasePatch patch, boolean hot) {}
@@ -62,8 +67,13 @@ public final class CacheShard {
     return readEntry(owner, key, VALID_FLAG | LARGE_FLAG, /* used= */ false, this::readPatch);
   }
 
-  public @Nullable KeyMetadata getMetadata(int owner, Key key) {
-    return readEntry(owner, key, VALID_FLAG, /* used= */ true, this::readMetadata);
+  public @Nullable CachedMetadata getMetadata(int owner, Key key) {
+    return readEntry(owner, key, VALID_FLAG | METADATA_FLAG, /* used= */ true, this::copyMetadata);
+  }
+
+  /** Returns what {@link #putMetadata} has stored, if that is still current. */
+  public @Nullable CachedMetadata getPrefetchedMetadata(int owner, Key key) {
+    return readEntry(owner, key, METADATA_FLAG, /* used= */ false, this::copyMetadata);
   }
 
   /**
@@ -74,13 +84,13 @@ public final class CacheShard {
     return lock.tryLock() ? readRecordAndUnlock(owner, key, VALID_FLAG | MISSING_FLAG) : null;
   }
 
-  /** Like {@link #getMetadata}, but misses instead of waiting for the lock. */
+  /** Returns the metadata of a cached record. Misses instead of waiting for the lock. */
   public @Nullable KeyMetadata tryGetMetadata(int owner, Key key) {
     if (!lock.tryLock()) {
       return null;
     }
     try {
-      return getMetadata(owner, key);
+      return readEntry(owner, key, VALID_FLAG, /* used= */ true, this::readMetadata);
     } finally {
       lock.unlock();
     }
@@ -101,11 +111,17 @@ public final class CacheShard {
     return readEntry(owner, key, MISSING_FLAG, /* used= */ true, _ -> NO_BYTES) != null;
   }
 
-  /** Hides the entry of {@code key} but keeps its space; returns whether there was one. */
+  /**
+   * Hides the entry of {@code key} but keeps its space; returns whether the key should stay cached.
+   */
   public boolean invalidateEntry(int owner, Key key) {
     lock.lock();
     try {
       int offset = entries.findEntry(computeIndexKey(owner, key));
+      if (entries.hasAnyFlag(offset, TRANSIENT_FLAG)) {
+        entries.removeFromIndex(offset);
+        return false;
+      }
       if (offset != ABSENT) {
         entries.invalidateEntry(offset);
       }
@@ -154,6 +170,40 @@ public final class CacheShard {
             NO_BYTES,
             NO_BYTES);
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Like {@link #putRecord}, for a write that needs only {@code metadata}. It is null if the key
+   * has no row. The result of that write is cached only if the key had an entry before this call.
+   */
+  public void putMetadata(
+      int owner, Key key, @Nullable KeyMetadata metadata, BooleanSupplier condition) {
+    long indexKey = computeIndexKey(owner, key);
+    byte[] encodedMetadata = metadata == null ? NO_BYTES : encodeMetadata(metadata);
+    lock.lock();
+    try {
+      int offset = entries.findEntry(indexKey);
+      if (entries.hasAnyFlag(offset, VALID_FLAG | LARGE_FLAG) || !condition.getAsBoolean()) {
+        return;
+      }
+      int flags = METADATA_FLAG;
+      if (offset == ABSENT || entries.hasAnyFlag(offset, TRANSIENT_FLAG)) {
+        flags |= TRANSIENT_FLAG;
+      } else if (metadata == null || metadata.isTombstone()) {
+        flags |= MISSING_FLAG;
+      }
+      entries.writeEntry(
+          indexKey,
+          flags,
+          /* update= */ false,
+          /* baseId= */ 0,
+          key.encodeKey(),
+          encodedMetadata,
+          NO_BYTES,
+          NO_BYTES);
     } finally {
       lock.unlock();
     }
@@ -216,15 +266,13 @@ public final class CacheShard {
       KeyMetadata metadata,
       byte[] body,
       BasePatch patch) {
-    var encodedMetadata = new ByteWriter();
-    metadata.writeTo(encodedMetadata);
     entries.writeEntry(
         indexKey,
         flags,
         update,
         patch.baseId(),
         key.encodeKey(),
-        encodedMetadata.toByteArray(),
+        encodeMetadata(metadata),
         body,
         patch.bytes());
   }
@@ -305,6 +353,18 @@ public final class CacheShard {
         entries.copyPart(offset, Part.BODY),
         entries.hasAnyFlag(offset, COMPRESSED_FLAG) ? readPatch(offset) : null,
         entries.isHot(offset));
+  }
+
+  private static byte[] encodeMetadata(KeyMetadata metadata) {
+    var writer = new ByteWriter();
+    metadata.writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  private CachedMetadata copyMetadata(int offset) {
+    byte[] encoded = entries.copyPart(offset, Part.METADATA);
+    return new CachedMetadata(
+        encoded.length == 0 ? null : KeyMetadata.readFrom(new ByteReader(encoded)));
   }
 
   private KeyMetadata readMetadata(int offset) {

@@ -39,7 +39,8 @@ final class EntryStore {
 
   static final int ABSENT = -1;
 
-  // An entry has one of these three types, or none after it was invalidated.
+  // An entry has a type, which is this flag, one of the next two or METADATA_FLAG, or none after it
+  // was invalidated.
   static final int VALID_FLAG = 1;
 
   /** The entry only states that its key has no record. */
@@ -54,8 +55,17 @@ final class EntryStore {
   /** The body is a record that is not worth an attempt to compress it. */
   static final int INCOMPRESSIBLE_FLAG = 16;
 
+  /**
+   * The entry has only its key's metadata, which is empty if the key has no row. It may also have
+   * {@link #MISSING_FLAG}.
+   */
+  static final int METADATA_FLAG = 64;
+
+  /** The entry exists only for one write. It displaces nothing in the main ring. */
+  static final int TRANSIENT_FLAG = 128;
+
   private static final int INDEXED_FLAG = 32;
-  private static final int TYPE_FLAGS = VALID_FLAG | MISSING_FLAG | LARGE_FLAG;
+  private static final int TYPE_FLAGS = VALID_FLAG | MISSING_FLAG | LARGE_FLAG | METADATA_FLAG;
 
   /** Two bits of the flags count an entry's uses. Each buys a pass through the main ring. */
   private static final int USE_UNIT = 1 << 8;
@@ -213,7 +223,7 @@ final class EntryStore {
         }
         counts -= USE_UNIT;
       }
-      offset = replaceEntry(indexKey, offset, usedBytes);
+      offset = replaceEntry(indexKey, offset, usedBytes, flags);
       if (offset == ABSENT) {
         return;
       }
@@ -229,7 +239,7 @@ final class EntryStore {
   }
 
   /** Returns the offset of an indexed entry without flags or contents, or {@link #ABSENT}. */
-  private int replaceEntry(long indexKey, int oldOffset, int usedBytes) {
+  private int replaceEntry(long indexKey, int oldOffset, int usedBytes, int flags) {
     // A changed number may gain a digit. An entry that has outgrown its space may grow further.
     int slackBytes = usedBytes / (oldOffset == ABSENT ? 64 : 8);
     boolean reused =
@@ -242,7 +252,7 @@ final class EntryStore {
     if (size > capacity / 4) {
       return ABSENT;
     }
-    int offset = allocateEntry(size, reused);
+    int offset = allocateEntry(size, (flags & TRANSIENT_FLAG) == 0 && (reused || hasSpareSpace()));
     offsets.put(indexKey, offset);
     memory.set(JAVA_LONG, offset, indexKey);
     memory.set(JAVA_INT, offset + SIZE_OFFSET, size);
@@ -254,9 +264,9 @@ final class EntryStore {
     return Integer.toUnsignedLong(useCount - getField(offset, LAST_USE_OFFSET));
   }
 
-  private int allocateEntry(int size, boolean reused) {
+  private int allocateEntry(int size, boolean probationSkipped) {
     secondChanceCount = 0;
-    return reused || hasSpareSpace() || size > probationRing.getCapacity() / CORRELATION_DIVISOR
+    return probationSkipped || size > probationRing.getCapacity() / CORRELATION_DIVISOR
         ? allocateMainEntry(size)
         : probationRing.allocateEntry(size);
   }
@@ -318,7 +328,7 @@ final class EntryStore {
     removeFromIndex(offset);
   }
 
-  private void removeFromIndex(int offset) {
+  void removeFromIndex(int offset) {
     offsets.remove(memory.get(JAVA_LONG, offset));
     setFlags(offset, 0);
     if (mainRing.containsOffset(offset)) {

@@ -1,7 +1,5 @@
 package io.headwater.storage.rocks;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,12 +21,6 @@ final class ParallelReader implements AutoCloseable {
   /** One slow read is more often a preempted thread, and waking others would add to the delay. */
   private static final long MIN_SEQUENTIAL_NANOS = 1_000_000;
 
-  /** The number of reads that {@link #deviceReadShare} averages over. */
-  private static final int AVERAGED_READ_COUNT = 64;
-
-  private static final long MIN_WAIT_NANOS = 50_000;
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final double MIN_DEVICE_READ_SHARE = 0.125;
   private static final int MAX_THREAD_COUNT = 32;
   private static final int MAX_THREADS_PER_BATCH = 8;
 
@@ -42,15 +34,8 @@ final class ParallelReader implements AutoCloseable {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("storage-read-", 0).daemon().factory());
 
-  private volatile double deviceReadShare;
-
   ParallelReader() {
     executor.allowCoreThreadTimeOut(true);
-  }
-
-  /** See {@link Engine#isReadingFromDevice}. */
-  boolean isReadingFromDevice() {
-    return deviceReadShare > MIN_DEVICE_READ_SHARE;
   }
 
   /** See {@link EngineView#runReads}. */
@@ -63,7 +48,9 @@ final class ParallelReader implements AutoCloseable {
         new SharedReads(index, count, read).runWithWorkers();
         return;
       }
-      long readNanos = timeRead(read, index);
+      long startNanos = System.nanoTime();
+      read.accept(index);
+      long readNanos = System.nanoTime() - startNanos;
       if (readNanos > SLOW_READ_NANOS) {
         slowNanos += readNanos;
         slowCount++;
@@ -82,20 +69,6 @@ final class ParallelReader implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The average tolerates a lost sample.
-  private long timeRead(IntConsumer read, int index) {
-    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    long startNanos = System.nanoTime();
-    read.accept(index);
-    long readNanos = System.nanoTime() - startNanos;
-    // With cold processor caches, a read from the page cache can be slow without any wait.
-    boolean waited =
-        readNanos > SLOW_READ_NANOS
-            && readNanos - (THREADS.getCurrentThreadCpuTime() - startCpuNanos) > MIN_WAIT_NANOS;
-    deviceReadShare += ((waited ? 1 : 0) - deviceReadShare) / AVERAGED_READ_COUNT;
-    return readNanos;
   }
 
   /** Reads that several threads take in turn. */
@@ -140,7 +113,7 @@ final class ParallelReader implements AutoCloseable {
     private void runRemainingReads() {
       for (int index; (index = nextIndex.getAndIncrement()) < endIndex; ) {
         try {
-          timeRead(read, index);
+          read.accept(index);
         } catch (RuntimeException exception) {
           failure = exception;
         }

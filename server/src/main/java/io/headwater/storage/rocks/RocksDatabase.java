@@ -4,6 +4,7 @@ import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine.Snapshot;
 import io.headwater.storage.Family;
+import io.headwater.storage.MemoryView;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -60,6 +62,8 @@ final class RocksDatabase implements Snapshot {
 
   private final ReadOptions readOptions = new ReadOptions();
   private final ReadOptions uncachedReadOptions = new ReadOptions().setFillCache(false);
+  private final ReadOptions memoryReadOptions =
+      new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
 
   /** Native calls hold it shared, because a call on a closed database would crash the process. */
   private final StampedLock closeLock = new StampedLock();
@@ -181,6 +185,24 @@ final class RocksDatabase implements Snapshot {
           byte[] storedValue =
               database.get(getHandle(Family.RECORDS), selectReadOptions(Family.RECORDS), key);
           return storedValue == null ? null : ValueCompressor.decodeBaseRecord(storedValue);
+        });
+  }
+
+  /** See {@link MemoryView}. The block cache holds too few records to be worth a lookup. */
+  byte @Nullable [] getCachedValue(Family family, byte[] key) {
+    if (family == Family.RECORDS) {
+      throw new MemoryView.UncachedRowException();
+    }
+    return this.<byte @Nullable []>callDatabase(
+        () -> {
+          try {
+            return readValue(family, memoryReadOptions, key);
+          } catch (RocksDBException exception) {
+            if (RocksErrors.hasCode(exception, Status.Code.Incomplete)) {
+              throw new MemoryView.UncachedRowException();
+            }
+            throw exception;
+          }
         });
   }
 
@@ -356,6 +378,7 @@ final class RocksDatabase implements Snapshot {
   private void closeOptions() {
     readOptions.close();
     uncachedReadOptions.close();
+    memoryReadOptions.close();
     writeOptions.close();
     options.close();
   }

@@ -10,6 +10,7 @@ import io.headwater.storage.Engine;
 import io.headwater.storage.EngineView;
 import io.headwater.storage.Export;
 import io.headwater.storage.Family;
+import io.headwater.storage.MemoryView;
 import io.headwater.storage.Mutation;
 import io.headwater.storage.RestoreArea;
 import java.io.UncheckedIOException;
@@ -140,8 +141,9 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public boolean isReadingFromDevice() {
-    return provider.getParallelReader().isReadingFromDevice();
+  public MemoryView getMemoryView() {
+    return (family, key) ->
+        this.<byte @Nullable []>readDatabase(current -> current.getCachedValue(family, key), null);
   }
 
   @Override
