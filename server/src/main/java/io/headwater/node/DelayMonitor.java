@@ -10,6 +10,7 @@ import java.util.function.DoubleSupplier;
 final class DelayMonitor {
   private final DelayMeter diskReads;
   private final DoubleSupplier stealShare;
+  private final DoubleSupplier cpuLoad;
   private final DelayMeter readPool;
   private final DelayMeter logSyncs;
   private final DelayMeter controlThread;
@@ -20,6 +21,7 @@ final class DelayMonitor {
     Clock clock = resources.logEnvironment().clock();
     diskReads = resources.diskReadDelays();
     stealShare = resources.stealShare();
+    cpuLoad = resources.cpuLoad();
     readPool =
         DelayMeter.monitorPool(resources.readExecutor(), resources.controlScheduler(), clock);
     logSyncs = DelayMeter.monitorScheduler(resources.logEnvironment().syncScheduler(), clock);
@@ -44,6 +46,7 @@ final class DelayMonitor {
         logSyncs.pollMeanNanos(),
         Math.min(consensusNanos, controlThread.pollMeanNanos()),
         Math.max(Math.max(consensusNanos, medianPartitionNanos), readPool.pollMeanNanos()),
-        stealShare.getAsDouble());
+        stealShare.getAsDouble(),
+        cpuLoad.getAsDouble());
   }
 }

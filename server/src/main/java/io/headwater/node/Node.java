@@ -228,6 +228,7 @@ public final class Node implements AutoCloseable {
       NodeThreads threads,
       UnaryOperator<Network> decorator) {
     RaftConfig defaults = RaftConfig.DEFAULT;
+    ResourceMonitor monitor = ResourceMonitor.createMonitor(directory.getPath());
     return new NodeResources(
         ClusterVersionRange.SUPPORTED,
         new RaftConfig(
@@ -246,7 +247,8 @@ public final class Node implements AutoCloseable {
         store,
         DiskReadProbe.startProbe(
             directory.getStoreDirectory(), threads.createScheduler("disk-probe")),
-        ResourceMonitor.createMonitor(directory.getPath())::sampleStealShare,
+        monitor::sampleStealShare,
+        monitor::sampleCpuLoad,
         siteMarker,
         decorator.apply(threads.getNetwork()),
         new SecureRandom(),

@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
  *
  * @param logEnvironment also provides the clock and the consensus scheduler
  * @param stealShare returns the share of the CPUs' time that was stolen since its last call
+ * @param cpuLoad returns the share that was used or stolen, or 0 if it is unknown
  * @param random thread-safe, and seeded differently at every start
  * @param linkSchedulers creates a scheduler of {@code network} for a thread name
  */
@@ -31,6 +32,7 @@ public record NodeResources(
     NodeStore store,
     DelayMeter diskReadDelays,
     DoubleSupplier stealShare,
+    DoubleSupplier cpuLoad,
     SiteMarker siteMarker,
     Network network,
     RandomGenerator random,

@@ -61,6 +61,7 @@ final class CoreDeployment {
     EngineNodeStore store;
     DelayMeter diskReadDelays;
     double stealShare;
+    double cpuLoad;
 
     /** The groups whose engines are unreadable from the next start on. */
     List<Integer> unreadableGroupIds = List.of();
@@ -209,6 +210,7 @@ final class CoreDeployment {
                 host.store,
                 host.diskReadDelays,
                 () -> host.stealShare,
+                () -> host.cpuLoad,
                 siteMarkers.computeIfAbsent(name, _ -> new SimulatedSiteMarker()),
                 networkDecorator.apply(network.attach(process)),
                 simulator.splitRandom(),

@@ -15,6 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five nodes with 32 partitions are one of the eight replica sets of 40 nodes with 256. */
 class LeaderPlacementTest {
+  /** A node without steal time has a queueing delay below 20 ms with this many leaders. */
+  private static final int MAX_UNSATURATED_LEADER_COUNT = 12;
+
   private LoadedSite site;
 
   @AfterEach
@@ -42,15 +45,46 @@ class LeaderPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 70", "1.4, 38"})
-  void wanderingStealTimeOverloadsNoOtherNode(double costFactor, int maxMoveCount) {
+  @CsvSource({"1, false, 70", "1.4, true, 38"})
+  void wanderingStealTimeOverloadsNoOtherNode(
+      double costFactor, boolean cpuLoadReported, int maxMoveCount) {
     site = new LoadedSite(5, 32);
     site.costFactor = costFactor;
+    site.cpuLoadReported = cpuLoadReported;
 
     runWanderingSteal(900);
 
     assertThat(site.getMaxLeaderCount()).isLessThanOrEqualTo(8);
     assertThat(site.getMoveCount()).isBetween(1, maxMoveCount);
+  }
+
+  /** With at most 8 leaders per node, 2.2% of the requests are unserved. */
+  @Test
+  void nodesWithIdleCpusRelieveStolenOnes() {
+    site = new LoadedSite(5, 32);
+
+    runWanderingSteal(900);
+
+    assertThat(site.getUnservedShare()).isLessThan(0.019);
+    assertThat(site.getMaxLeaderCount()).isLessThanOrEqualTo(MAX_UNSATURATED_LEADER_COUNT);
+    assertThat(site.getMoveCount()).isBetween(1, 70);
+  }
+
+  /** The slow nodes can lead 2 and 4 partitions, so the others need more than 8 each. */
+  @Test
+  void twoSlowProcessorsDoNotThrottleTheSite() {
+    site = new LoadedSite(5, 32);
+    site.sharedWindow = true;
+    site.noise = 0.03;
+    site.nodeCostFactors[1] = 2.3;
+    site.nodeCostFactors[4] = 2;
+
+    site.runLoad(120);
+    site.resetStatistics();
+    site.runLoad(300);
+
+    assertThat(site.getOnScheduleShare()).isEqualTo(1);
+    assertThat(site.getMoveCount()).isLessThanOrEqualTo(3);
   }
 
   @Test
@@ -121,7 +155,7 @@ class LeaderPlacementTest {
             .toList();
 
     runWanderingSteal(90);
-    assertThat(site.getMaxLeaderCount()).isLessThanOrEqualTo(8);
+    assertThat(site.getMaxLeaderCount()).isLessThanOrEqualTo(MAX_UNSATURATED_LEADER_COUNT);
 
     Arrays.fill(site.stolenCores, 0);
     site.resetStatistics();

@@ -6,10 +6,10 @@ import io.headwater.keyspace.Topology;
 import io.headwater.record.Key;
 import io.headwater.record.Slots;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -29,6 +29,7 @@ final class LoadedSite {
   private static final double LEADER_CORES = 0.32;
   private static final double COLD_COST_FACTOR = 1.6;
   private static final int COLD_SECONDS = 40;
+  private static final double MAX_BACKLOG_SECONDS = 2;
 
   /** Without a buffer, checkpoints take a third of the simulation's CPU time. */
   private static final long WRITE_BUFFER_BYTES = 64 << 20;
@@ -47,16 +48,35 @@ final class LoadedSite {
   /** Multiplies all work, as a catch-up does. */
   double costFactor = 1;
 
+  /** Multiplies a leader's work, as its repairs in a catch-up do. */
+  double leaderCostFactor = 1;
+
+  /** By node, multiplies its work, as a slower processor does. */
+  final double[] nodeCostFactors;
+
+  /** Whether clients share one window, so that a node with a full backlog throttles all nodes. */
+  boolean sharedWindow;
+
+  /** The relative standard deviation of a node's work in 2 s. That of its delay is tenfold. */
+  double noise;
+
+  /** False models nodes without procfs, or a site whose upgrade is not finalized. */
+  boolean cpuLoadReported = true;
+
   private final List<Key> keys;
   private final int[] leaders;
   private final int[] coldEndSteps;
   private final double[] backlogSeconds;
+  private final double[] noiseFactors;
+  private final Random random = new Random(1);
   private int stepCount;
   private int moveCount;
   private int maxLeaderCount;
   private long sampleCount;
   private long saturatedSampleCount;
   private double unservedSampleCount;
+  private int measuredStepCount;
+  private int throttledStepCount;
 
   LoadedSite(int nodeCount, int partitionCount) {
     deployment =
@@ -80,6 +100,9 @@ final class LoadedSite {
             .map(tag -> new Key(tag.getBytes(UTF_8)))
             .toList();
     stolenCores = new double[nodeCount];
+    nodeCostFactors = new double[nodeCount];
+    Arrays.fill(nodeCostFactors, 1);
+    noiseFactors = nodeCostFactors.clone();
     backlogged = new boolean[nodeCount];
     backlogSeconds = new double[nodeCount];
     leaders = new int[partitionCount];
@@ -100,6 +123,8 @@ final class LoadedSite {
     sampleCount = 0;
     saturatedSampleCount = 0;
     unservedSampleCount = 0;
+    measuredStepCount = 0;
+    throttledStepCount = 0;
   }
 
   int getMoveCount() {
@@ -115,6 +140,16 @@ final class LoadedSite {
     return (double) saturatedSampleCount / sampleCount;
   }
 
+  /** Returns the share of the offered requests that exceeded the capacity or were not sent. */
+  double getUnservedShare() {
+    return unservedSampleCount / sampleCount;
+  }
+
+  /** Returns the share of the time in which no leader had a full backlog. */
+  double getOnScheduleShare() {
+    return 1 - (double) throttledStepCount / measuredStepCount;
+  }
+
   List<Integer> listLeaderCounts() {
     int[] counts = new int[stolenCores.length];
     Arrays.stream(leaders).forEach(nodeId -> counts[nodeId]++);
@@ -123,10 +158,21 @@ final class LoadedSite {
 
   void runLoad(int seconds) {
     for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+      if (stepCount % (2 * STEPS_PER_SECOND) == 0) {
+        Arrays.setAll(noiseFactors, _ -> Math.exp(noise * random.nextGaussian()));
+      }
+      double maxUtilization = 1;
+      for (int nodeId : leaders) {
+        if (backlogSeconds[nodeId] == MAX_BACKLOG_SECONDS) {
+          maxUtilization = Math.max(maxUtilization, computeUtilization(nodeId));
+        }
+      }
+      measuredStepCount++;
+      throttledStepCount += maxUtilization > 1 ? 1 : 0;
       for (int nodeId = 0; nodeId < stolenCores.length; nodeId++) {
         CoreDeployment.Host host = deployment.hosts.get(getName(nodeId));
         if (!host.process.isCrashed()) {
-          loadNode(nodeId, host);
+          loadNode(nodeId, host, sharedWindow ? 1 / maxUtilization : 1);
         }
       }
       // Reads without tasks add no request rate, but their number marks the site as loaded.
@@ -140,22 +186,39 @@ final class LoadedSite {
     }
   }
 
-  private void loadNode(int nodeId, CoreDeployment.Host host) {
-    List<Integer> partitions = new ArrayList<>();
+  /** Returns the utilization that the offered load would cause. */
+  private double computeUtilization(int nodeId) {
     double demandCores = FOLLOWER_CORES;
     for (int partition = 0; partition < leaders.length; partition++) {
       if (leaders[partition] == nodeId) {
-        partitions.add(partition);
-        demandCores += LEADER_CORES * (stepCount < coldEndSteps[partition] ? COLD_COST_FACTOR : 1);
+        boolean cold = stepCount < coldEndSteps[partition];
+        demandCores += leaderCostFactor * LEADER_CORES * (cold ? COLD_COST_FACTOR : 1);
       }
     }
-    double utilization = costFactor * demandCores / (USABLE_CORE_COUNT - stolenCores[nodeId]);
+    return costFactor
+        * nodeCostFactors[nodeId]
+        * noiseFactors[nodeId]
+        * demandCores
+        / (USABLE_CORE_COUNT - stolenCores[nodeId]);
+  }
+
+  /** The clients send {@code sentShare} of the offered load. */
+  private void loadNode(int nodeId, CoreDeployment.Host host, double sentShare) {
+    int[] partitions =
+        IntStream.range(0, leaders.length).filter(index -> leaders[index] == nodeId).toArray();
+    double utilization = sentShare * computeUtilization(nodeId);
     backlogSeconds[nodeId] =
-        Math.clamp(backlogSeconds[nodeId] + (utilization - 1) / STEPS_PER_SECOND, 0, 2);
+        Math.clamp(
+            backlogSeconds[nodeId] + (utilization - 1 + 1e-9) / STEPS_PER_SECOND,
+            0,
+            MAX_BACKLOG_SECONDS);
     // 5 ms at a utilization of 0.6, 20 ms at 0.9, and 50 ms at 1.
     double delaySeconds = 0.002 / Math.max(0.04, 1 - utilization) + 0.04 * backlogSeconds[nodeId];
+    delaySeconds *= Math.exp(10 * noise * random.nextGaussian());
     host.engine.setFileBytes(10L << 30);
     host.stealShare = stolenCores[nodeId] / CORE_COUNT;
+    double usedCores = Math.min(1, utilization) * (USABLE_CORE_COUNT - stolenCores[nodeId]);
+    host.cpuLoad = !cpuLoadReported ? 0 : (usedCores + stolenCores[nodeId]) / CORE_COUNT;
     // The control plane treats a warm-up under load like the replay of a backlog.
     host.core.setWarmingUp(
         backlogged[nodeId] || (backlogSeconds[nodeId] > 1 && (stepCount + 3 * nodeId) % 10 < 7));
@@ -163,17 +226,18 @@ final class LoadedSite {
     var stall = Duration.ofNanos((long) (1e9 * Math.sqrt(2 * delaySeconds / STEPS_PER_SECOND)));
     host.partitionSchedulers.forEach(scheduler -> host.process.stallScheduler(scheduler, stall));
     // Clients wait for an overloaded node, so its request rates fall.
-    int readCount = (int) (READS_PER_PARTITION_SECOND / Math.max(1, utilization * utilization));
+    int readCount =
+        (int) (sentShare * READS_PER_PARTITION_SECOND / Math.max(1, utilization * utilization));
     for (int partition : partitions) {
       host.core.submitReads(
           partition,
           false,
           List.of(new ReadBatch(keys.get(partition), readCount / STEPS_PER_SECOND)));
     }
-    maxLeaderCount = Math.max(maxLeaderCount, partitions.size());
-    sampleCount += partitions.size();
-    unservedSampleCount += partitions.size() * Math.max(0, 1 - 1 / utilization);
-    saturatedSampleCount += delaySeconds >= SATURATED_DELAY_SECONDS ? partitions.size() : 0;
+    maxLeaderCount = Math.max(maxLeaderCount, partitions.length);
+    sampleCount += partitions.length;
+    unservedSampleCount += partitions.length * (1 - sentShare / Math.max(1, utilization));
+    saturatedSampleCount += delaySeconds >= SATURATED_DELAY_SECONDS ? partitions.length : 0;
   }
 
   private void updateLeaders() {
@@ -190,12 +254,14 @@ final class LoadedSite {
 
   @Override
   public String toString() {
-    return "moveCount=%d maxLeaderCount=%d saturatedShare=%.3f unservedShare=%.3f leaderCounts=%s"
+    return ("moveCount=%d maxLeaderCount=%d onScheduleShare=%.3f saturatedShare=%.3f"
+            + " unservedShare=%.3f leaderCounts=%s")
         .formatted(
             moveCount,
             maxLeaderCount,
+            getOnScheduleShare(),
             getSaturatedShare(),
-            unservedSampleCount / sampleCount,
+            getUnservedShare(),
             listLeaderCounts());
   }
 }

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Names each partition's preferred leader: the first of its replicas, unless the metadata leader
  * has <i>assigned</i> another because of load or a slow node. Assignments travel in its heartbeats
- * and are not stored. Every node keeps them and the loads, so the next metadata leader continues.
+ * and are not stored. Every node keeps them, the loads and the utilizations, so the next metadata
+ * leader continues.
  */
 public final class LeaderBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderBalancer.class);
@@ -53,6 +54,7 @@ public final class LeaderBalancer {
   private final MetadataGroup metadata;
   private final LeaderDirectory directory;
   private final NodeMonitor monitor;
+  private final UtilizationTracker utilizations;
 
   /** For each partition that the plan has moved while moves were costly, when it may move again. */
   private final Map<Integer, Long> holdEndsNanos = new TreeMap<>();
@@ -68,6 +70,7 @@ public final class LeaderBalancer {
   private SortedMap<Integer, Integer> assignments = new TreeMap<>();
   private boolean loadAware;
   private long nextPlanNanos;
+  private long nextSampleNanos;
 
   public LeaderBalancer(
       ControlContext context,
@@ -78,7 +81,9 @@ public final class LeaderBalancer {
     this.context = context;
     this.metadata = metadata;
     this.directory = directory;
+    utilizations = new UtilizationTracker(directory);
     nextPlanNanos = context.computeDeadline(PLAN_PERIOD);
+    nextSampleNanos = nextPlanNanos;
   }
 
   /** {@code replicas} are the voters that {@code partition} has or gets next. */
@@ -119,11 +124,27 @@ public final class LeaderBalancer {
   }
 
   public void handleTick() {
+    if (context.hasPassed(nextSampleNanos)) {
+      nextSampleNanos = context.computeDeadline(SlowNodeDetector.SAMPLE_PERIOD);
+      sampleUtilizations(metadata.getDocument().placement().replicas());
+    }
     if (!isPlanner(context.getLocalNodeId())) {
       imbalanceStartsNanos.clear();
     } else if (context.hasPassed(nextPlanNanos)) {
       nextPlanNanos = context.computeDeadline(PLAN_PERIOD);
       planLeaders(metadata.getDocument().layout());
+    }
+  }
+
+  /** Without load, a utilization says nothing about capacity. */
+  private void sampleUtilizations(List<List<Integer>> replicas) {
+    int[] leaders = IntStream.range(0, replicas.size()).map(directory::findLeader).toArray();
+    loadAware =
+        findMaxNodeRate(requestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
+    if (loadAware) {
+      utilizations.addSamples(replicas, computeLoads(requestRates, leaders.length), leaders);
+    } else {
+      utilizations.clearSamples();
     }
   }
 
@@ -141,10 +162,9 @@ public final class LeaderBalancer {
       leaders[partition] = canReceive(preferred) ? preferred : directory.findLeader(partition);
     }
     Map<Integer, NodeCapacity> nodes = assessNodes(layout, leaders);
-    loadAware =
-        findMaxNodeRate(requestRates, leaders) >= MIN_BALANCED_REQUEST_RATE / (loadAware ? 4.0 : 1);
     double[] loads = computeLoads(loadAware ? requestRates : Map.of(), leaders.length);
     var planner = new LeaderPlanner(replicas, loads, nodes, leaders);
+    planner.setUtilizations(utilizations.estimateUtilizations(replicas, loads));
     holdEndsNanos.values().removeIf(context::hasPassed);
     warmUpEndsNanos.values().removeIf(context::hasPassed);
     if (monitor.areMovesCostly()) {
@@ -154,6 +174,7 @@ public final class LeaderBalancer {
       planner.ignoreDelays();
     }
     planner.evictLeaders();
+    planner.relieveSaturatedNodes();
     planner.restoreDefaultLeaders();
     // Replica moves change the default leaders, and balance their number themselves.
     if (layout.moves().isEmpty()

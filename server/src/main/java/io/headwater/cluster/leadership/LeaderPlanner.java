@@ -17,22 +17,23 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Assigns leaders so that each node's <i>utilization</i>, its load divided by its weight, is near
- * that of its peers. A partition stays at its first replica, its <i>default</i> leader, where the
- * balance allows: sites of equal size agree on those, which saves their packets a hop.
+ * Assigns leaders. A saturated node sheds them as far as the predicted {@link Utilization} of its
+ * peers allows (journal/decisions/leader-utilization.md). Otherwise each node's <i>weighted
+ * load</i>, its load divided by its weight, stays near that of its peers. A partition stays at its
+ * first replica, its <i>default</i> leader, where the balance allows: sites of equal size agree on
+ * those, which saves their packets a hop.
  *
- * <p>Weights and loads only propose moves. Each one needs a target with spare capacity that stays
- * within a bound, so wrong weights or loads cannot overload a node
- * (journal/decisions/leader-placement.md).
+ * <p>Each move needs a target with spare capacity that stays within a bound, so wrong weights or
+ * loads cannot overload a node (journal/decisions/leader-placement.md).
  */
 final class LeaderPlanner {
-  /** Leaders move away above this multiple of the even utilization. */
-  private static final double MAX_UTILIZATION = 1.15;
+  /** Leaders move away above this multiple of the even weighted load. */
+  private static final double MAX_WEIGHTED_LOAD = 1.15;
 
   /** They move until, and return up to, this multiple. The gap absorbs the noise of the loads. */
-  private static final double TARGET_UTILIZATION = 1.08;
+  private static final double TARGET_WEIGHTED_LOAD = 1.08;
 
-  /** A leader moves only to a node with at most this share of its node's utilization. */
+  /** A leader moves only to a node with at most this share of its node's weighted load. */
   private static final double MAX_TARGET_SHARE = 0.9;
 
   /** The multiple of its even share that a node may reach with the leaders of an unusable one. */
@@ -40,6 +41,12 @@ final class LeaderPlanner {
 
   /** The multiple of its even number of leaders that a node may reach if those have little load. */
   private static final double MAX_LEADER_COUNT_SHARE = 2;
+
+  /** A saturated node's leader moves only if its target stays this much less utilized. */
+  private static final double MIN_UTILIZATION_GAIN = 0.1;
+
+  /** Long queues alone leave a node a higher weight. */
+  private static final double MAX_FAULTY_WEIGHT = 0.5;
 
   private final List<List<Integer>> replicas;
   private final double[] loads;
@@ -51,6 +58,7 @@ final class LeaderPlanner {
   private final Map<Integer, Integer> leaderCounts = new HashMap<>();
   private final Set<Integer> warmingNodeIds = new HashSet<>();
   private Set<Integer> heldPartitions = Set.of();
+  private Map<Integer, Utilization> utilizations = Map.of();
   private boolean paced;
   private boolean delaysIgnored;
 
@@ -84,6 +92,10 @@ final class LeaderPlanner {
     return shares.getEvenLeaderCount(nodeId);
   }
 
+  void setUtilizations(Map<Integer, Utilization> utilizations) {
+    this.utilizations = utilizations;
+  }
+
   /** Without load, a delay does not show that a node lacks capacity. */
   void ignoreDelays() {
     delaysIgnored = true;
@@ -112,12 +124,94 @@ final class LeaderPlanner {
                 findEvictionTarget(partition).ifPresent(nodeId -> moveLeader(partition, nodeId)));
   }
 
+  /** Moves leaders off saturated nodes, the worst first, while a peer stays less utilized. */
+  void relieveSaturatedNodes() {
+    SortedSet<Integer> candidates = new TreeSet<>(nodes.keySet());
+    while (!candidates.isEmpty()) {
+      int nodeId = Collections.max(candidates, Comparator.comparingDouble(this::predictMin));
+      if (predictMin(nodeId) <= Utilization.SATURATED) {
+        return;
+      }
+      if (!tryShedLeader(nodeId)) {
+        candidates.remove(nodeId);
+      }
+    }
+  }
+
+  /** Prefers a partition that is away from its default leader, and then the busiest. */
+  private boolean tryShedLeader(int nodeId) {
+    double maxUtilization = predictMin(nodeId) - MIN_UTILIZATION_GAIN;
+    List<Integer> partitions =
+        IntStream.range(0, leaders.length)
+            .filter(partition -> leaders[partition] == nodeId && !isHeld(partition))
+            .boxed()
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(
+                        partition -> replicas.get(partition).getFirst() == nodeId)
+                    .thenComparingDouble(partition -> -loads[partition]))
+            .toList();
+    for (int partition : partitions) {
+      Optional<Integer> best =
+          replicas.get(partition).stream()
+              .filter(target -> canTakeOver(target, partition))
+              .filter(target -> predictMax(target, loads[partition]) <= maxUtilization)
+              .min(
+                  Comparator.<Integer>comparingDouble(
+                          target ->
+                              Math.max(Utilization.SPARE, predictMax(target, loads[partition])))
+                      .thenComparingDouble(this::getLoad));
+      if (best.isPresent()) {
+        moveLeader(partition, best.get());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Queues grow only near saturation, so they alone show no capacity beyond the usual bound. */
+  private boolean canTakeOver(int target, int partition) {
+    return hasCapacity(target, partition)
+        && !getNode(target).health().isDegraded()
+        && getLeaderCount(target)
+            < (getUtilization(target).cpuMeasured()
+                ? MAX_LEADER_COUNT_SHARE * shares.getEvenLeaderCount(target)
+                : shares.getMaxLeaderCount(target));
+  }
+
+  /**
+   * Returns whether a move for balance leaves {@code target} spare capacity, so that it does not
+   * reverse one of {@link #relieveSaturatedNodes}. A faulty leader needs only a healthy target.
+   */
+  private boolean hasHeadroom(int target, int partition) {
+    Utilization utilization = getUtilization(target);
+    // Until a node has saturated, its CPU load may be that of other nodes on the same machine.
+    return (!utilization.everSaturated() && hasRoom(target, partition, shares.getEvenLoad(target)))
+        || utilization.predictPeak(getLoad(target) + loads[partition]) <= Utilization.SPARE
+        || (getNode(leaders[partition]).getWeight() <= MAX_FAULTY_WEIGHT
+            && getNode(target).getWeight() > MAX_FAULTY_WEIGHT);
+  }
+
+  private Utilization getUtilization(int nodeId) {
+    return utilizations.getOrDefault(nodeId, Utilization.UNMEASURED);
+  }
+
+  private double predictMin(int nodeId) {
+    return getUtilization(nodeId).predictMin(getLoad(nodeId));
+  }
+
+  private double predictMax(int nodeId, double addedLoad) {
+    return getUtilization(nodeId).predictMax(getLoad(nodeId) + addedLoad);
+  }
+
   /** Returns partitions to their default leaders where that costs no balance. */
   void restoreDefaultLeaders() {
     int[] defaults = leaders.clone();
     for (int partition = 0; partition < leaders.length; partition++) {
       int target = replicas.get(partition).getFirst();
-      if (target != leaders[partition] && !isHeld(partition) && hasCapacity(target, partition)) {
+      if (target != leaders[partition]
+          && !isHeld(partition)
+          && hasCapacity(target, partition)
+          && hasHeadroom(target, partition)) {
         defaults[partition] = target;
       }
     }
@@ -137,7 +231,7 @@ final class LeaderPlanner {
   /** Returns whether {@code nodeId} has a positive weight and too much load for it. */
   boolean isImbalanced(int nodeId) {
     return hasWeight(nodeId)
-        && computeUtilization(nodeId, 0) > MAX_UTILIZATION * shares.getEvenUtilization(nodeId);
+        && computeWeightedLoad(nodeId, 0) > MAX_WEIGHTED_LOAD * shares.getEvenWeightedLoad(nodeId);
   }
 
   /** Returns whether {@code nodeId} exceeds the bound on its load, as after elections. */
@@ -152,8 +246,8 @@ final class LeaderPlanner {
     while (!candidates.isEmpty()) {
       int busiest =
           Collections.max(
-              candidates, Comparator.comparingDouble(nodeId -> computeUtilization(nodeId, 0)));
-      if (computeUtilization(busiest, 0) <= getTargetUtilization(busiest)
+              candidates, Comparator.comparingDouble(nodeId -> computeWeightedLoad(nodeId, 0)));
+      if (computeWeightedLoad(busiest, 0) <= getTargetWeightedLoad(busiest)
           || !tryRelieveNode(busiest)) {
         candidates.remove(busiest);
       }
@@ -165,7 +259,7 @@ final class LeaderPlanner {
         replicas.get(partition).stream()
             .filter(this::hasWeight)
             .sorted(
-                Comparator.comparingDouble(nodeId -> computeUtilization(nodeId, loads[partition])))
+                Comparator.comparingDouble(nodeId -> computeWeightedLoad(nodeId, loads[partition])))
             .toList();
     boolean unusable = getNode(leaders[partition]).isUnusable();
     // Only the least utilized peer may exceed its bound, so the peers exceed it evenly.
@@ -188,10 +282,10 @@ final class LeaderPlanner {
         replicas.get(partition).stream()
             .filter(nodes::containsKey)
             .noneMatch(nodeId -> getNode(nodeId).health().isDegraded());
-    double leaderUtilization = settled && hasWeight(leader) ? computeUtilization(leader, 0) : 0;
+    double leaderWeightedLoad = settled && hasWeight(leader) ? computeWeightedLoad(leader, 0) : 0;
     return canMove(partition, target)
-        && computeUtilization(target, loads[partition])
-            <= Math.max(getTargetUtilization(target), leaderUtilization);
+        && computeWeightedLoad(target, loads[partition])
+            <= Math.max(getTargetWeightedLoad(target), leaderWeightedLoad);
   }
 
   private boolean isAsBalanced(int[] otherLeaders) {
@@ -200,9 +294,11 @@ final class LeaderPlanner {
         .filter(nodeId -> hasWeight(nodeId) && other.getLoad(nodeId) > getLoad(nodeId))
         .allMatch(
             nodeId ->
-                other.computeUtilization(nodeId, 0)
-                        <= Math.max(getTargetUtilization(nodeId), computeUtilization(nodeId, 0))
-                    && !other.isOverloaded(nodeId));
+                other.computeWeightedLoad(nodeId, 0)
+                        <= Math.max(getTargetWeightedLoad(nodeId), computeWeightedLoad(nodeId, 0))
+                    && !other.isOverloaded(nodeId)
+                    && predictMax(nodeId, other.getLoad(nodeId) - getLoad(nodeId))
+                        <= Utilization.SPARE);
   }
 
   /** A paced plan first moves the partitions that must leave the node later anyway. */
@@ -222,24 +318,24 @@ final class LeaderPlanner {
   }
 
   private boolean tryMoveOneLeader(int nodeId, List<Integer> partitions) {
-    double utilization = computeUtilization(nodeId, 0);
-    double bestUtilization = utilization;
+    double weightedLoad = computeWeightedLoad(nodeId, 0);
+    double bestResult = weightedLoad;
     int bestPartition = -1;
     int bestTarget = -1;
     for (int partition : partitions) {
-      double remaining = computeUtilization(nodeId, -loads[partition]);
-      // A move that only exchanges the two utilizations would be undone by noise.
-      double maxResult = Math.max(remaining, (1 + MAX_TARGET_SHARE) / 2 * utilization);
+      double remaining = computeWeightedLoad(nodeId, -loads[partition]);
+      // A move that only exchanges the two loads would be undone by noise.
+      double maxResult = Math.max(remaining, (1 + MAX_TARGET_SHARE) / 2 * weightedLoad);
       for (int target : replicas.get(partition)) {
         if (canMove(partition, target)
-            && computeUtilization(target, 0) <= MAX_TARGET_SHARE * utilization) {
-          double result = Math.max(remaining, computeUtilization(target, loads[partition]));
+            && computeWeightedLoad(target, 0) <= MAX_TARGET_SHARE * weightedLoad) {
+          double result = Math.max(remaining, computeWeightedLoad(target, loads[partition]));
           boolean lessLoaded =
-              result == bestUtilization
+              result == bestResult
                   && bestPartition == partition
-                  && computeUtilization(target, 0) < computeUtilization(bestTarget, 0);
-          if (result <= maxResult && (result < bestUtilization || lessLoaded)) {
-            bestUtilization = result;
+                  && computeWeightedLoad(target, 0) < computeWeightedLoad(bestTarget, 0);
+          if (result <= maxResult && (result < bestResult || lessLoaded)) {
+            bestResult = result;
             bestPartition = partition;
             bestTarget = target;
           }
@@ -256,6 +352,7 @@ final class LeaderPlanner {
   private boolean canMove(int partition, int target) {
     int leader = leaders[partition];
     return hasCapacity(target, partition)
+        && hasHeadroom(target, partition)
         && (hasRoom(target, partition, shares.getMaxLoad(target))
             || getLoad(target) + loads[partition] <= getLoad(leader))
         && getLeaderCount(target)
@@ -315,11 +412,11 @@ final class LeaderPlanner {
     return leaderCounts.getOrDefault(nodeId, 0);
   }
 
-  private double getTargetUtilization(int nodeId) {
-    return TARGET_UTILIZATION * shares.getEvenUtilization(nodeId);
+  private double getTargetWeightedLoad(int nodeId) {
+    return TARGET_WEIGHTED_LOAD * shares.getEvenWeightedLoad(nodeId);
   }
 
-  private double computeUtilization(int nodeId, double addedLoad) {
+  private double computeWeightedLoad(int nodeId, double addedLoad) {
     return (getLoad(nodeId) + addedLoad) / getNode(nodeId).getWeight();
   }
 

@@ -20,7 +20,7 @@ final class LeaderShares {
     double leaderCountAmongAllReplicas;
     double load;
     double leaderCount;
-    double utilization;
+    double weightedLoad;
   }
 
   private final Map<Integer, Share> shares = new HashMap<>();
@@ -44,7 +44,7 @@ final class LeaderShares {
           share.leaderCountAmongAllReplicas += 1.0 / replicas.get(partition).size();
           share.load += loads[partition] / liveCount;
           share.leaderCount += 1.0 / liveCount;
-          share.utilization += totalWeight == 0 ? 0 : loads[partition] / totalWeight;
+          share.weightedLoad += totalWeight == 0 ? 0 : loads[partition] / totalWeight;
         }
       }
     }
@@ -60,8 +60,8 @@ final class LeaderShares {
   }
 
   /** Returns the load divided by the weight, if that were equal among the node and its peers. */
-  double getEvenUtilization(int nodeId) {
-    return getShare(nodeId).utilization;
+  double getEvenWeightedLoad(int nodeId) {
+    return getShare(nodeId).weightedLoad;
   }
 
   /** Returns the load up to which the node takes leaders of slower nodes, whatever the weights. */

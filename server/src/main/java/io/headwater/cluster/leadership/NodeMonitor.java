@@ -82,8 +82,10 @@ public final class NodeMonitor {
     }
     lastSampleNanos += elapsedNanos;
     SortedMap<Integer, Integer> requestRates = sampleRequestRates(elapsedNanos / 1e9);
-    measurements = new Measurements(measurements.health(), requestRates);
     LocalNode.Delays delays = node.pollDelays();
+    // Averages over about the same 10 s as the delays.
+    double cpuLoad = measurements.cpuLoad() + (delays.cpuLoad() - measurements.cpuLoad()) / 3;
+    measurements = new Measurements(measurements.health(), requestRates, cpuLoad);
     detector.addSample(
         Map.of(
             Resource.CPU_STEAL, delays.stealShare(),
@@ -96,7 +98,7 @@ public final class NodeMonitor {
             Resource.NETWORK, computeNetworkNanos(delays) / 1e9),
         assessConditions(starting));
     logChange(detector.getHealth());
-    measurements = new Measurements(detector.getHealth(), requestRates);
+    measurements = new Measurements(detector.getHealth(), requestRates, cpuLoad);
   }
 
   /** Returns the nodes that could take this one's leaders, and so have a similar load. */

@@ -77,9 +77,6 @@ final class SlowNodeDetector {
 
   private static final double WEIGHT_STEP = 0.25;
 
-  /** From this queueing delay, a single step does not suffice. */
-  private static final double OVERLOAD_DELAY_SECONDS = 0.08;
-
   private final Deque<Map<Resource, Double>> samples = new ArrayDeque<>();
 
   /** For the last samples since a change of the weight, whether each was slow, and severe. */
@@ -116,7 +113,6 @@ final class SlowNodeDetector {
     List<Resource> slowResources =
         new ArrayList<>(
             peersOverloaded ? List.of() : listSlowResources(delays, conditions.peers()));
-    boolean stolen = slowResources.contains(Resource.CPU_STEAL);
     if (!hasLongQueues(conditions.peers())) {
       slowResources.remove(Resource.CPU_STEAL);
     }
@@ -126,12 +122,13 @@ final class SlowNodeDetector {
     int severeCount = hasDecreased() ? timing.confirmationCount() : FAST_TIMING.detectionCount();
     boolean severeDetected = recordVerdict(severeVerdicts, severe != null, severeCount);
     boolean slowDetected = recordVerdict(slowVerdicts, slow != null, timing.detectionCount());
-    // More leaders would probably saturate a node whose steal time has not ended.
-    boolean fast = slowResources.isEmpty() && !(stolen && health.leaderWeight() >= 2 * WEIGHT_STEP);
     fastSampleCount =
-        Math.clamp(fastSampleCount + (fast ? 1 : -SLOW_SAMPLE_PENALTY), 0, MAX_HOLD_SAMPLE_COUNT);
+        Math.clamp(
+            fastSampleCount + (slowResources.isEmpty() ? 1 : -SLOW_SAMPLE_PENALTY),
+            0,
+            MAX_HOLD_SAMPLE_COUNT);
     if (slow != null && (severeDetected || slowDetected)) {
-      changeWeight(computeLowerWeight(severeDetected, conditions), slow);
+      changeWeight(computeLowerWeight(slow, severeDetected, conditions), slow);
     } else if (health.isDegraded()
         && fastSampleCount >= (peersOverloaded ? timing.stepCount() : computeHoldCount(timing))) {
       changeWeight(health.leaderWeight() + WEIGHT_STEP, health.slowResource());
@@ -172,8 +169,12 @@ final class SlowNodeDetector {
     return lastChangeWasIncrease && samplesSinceChange <= PROBATION_SAMPLE_COUNT;
   }
 
-  private double computeLowerWeight(boolean severe, Conditions conditions) {
+  private double computeLowerWeight(Resource cause, boolean severe, Conditions conditions) {
     double weight = health.leaderWeight();
+    if (!severe && isCpu(cause)) {
+      // The plan moves further leaders by the utilization of this node and its peers.
+      return Math.min(weight, 1 - WEIGHT_STEP);
+    }
     if (conditions.excessLeaders()) {
       // Its peers may have had no capacity, so the node has not yet shown that less load is slow.
       return Math.min(weight, Math.max(2 * WEIGHT_STEP, weight - WEIGHT_STEP));
@@ -181,10 +182,7 @@ final class SlowNodeDetector {
     if (severe && hasDecreased()) {
       return 0;
     }
-    boolean moderate =
-        !severe
-            && conditions.costlyMoves()
-            && NodeCapacity.getQueueingSeconds(health) < OVERLOAD_DELAY_SECONDS;
+    boolean moderate = !severe && conditions.costlyMoves();
     // The last leaders would need cold caches twice, which costs more than a moderate delay.
     double minWeight = moderate ? Math.min(weight, WEIGHT_STEP) : 0;
     return Math.max(minWeight, weight - (moderate || isOnProbation() ? 1 : 2) * WEIGHT_STEP);
@@ -206,16 +204,11 @@ final class SlowNodeDetector {
     health = new NodeHealth(weight, weight < 1 ? cause : null, health.delays());
   }
 
-  /** The end of steal time is measured, so it needs no backoff, but it often resumes soon. */
+  /** The plan predicts whether more leaders saturate the CPUs, so those need no backoff. */
   private int computeHoldCount(Timing timing) {
-    boolean stolen = health.slowResource() == Resource.CPU_STEAL;
     boolean backoff =
-        health.leaderWeight() + WEIGHT_STEP == failedWeight
-            && (!stolen
-                || health.getDelay(Resource.CPU_STEAL)
-                    > Threshold.selectThreshold(Resource.CPU_STEAL).minDelay() / 2);
-    int minDoublingCount = stolen && hasDecreased() && timing.equals(COSTLY_TIMING) ? 1 : 0;
-    int doublingCount = Math.max(minDoublingCount, backoff ? failureCount : 0);
+        health.leaderWeight() + WEIGHT_STEP == failedWeight && !isCpu(health.slowResource());
+    int doublingCount = backoff ? failureCount : 0;
     return (int)
         Math.min(Math.scalb((double) timing.stepCount(), doublingCount), MAX_HOLD_SAMPLE_COUNT);
   }
@@ -257,6 +250,12 @@ final class SlowNodeDetector {
                       > threshold.ratio() * computeMedian(peers, resource);
             })
         .toList();
+  }
+
+  private static boolean isCpu(@Nullable Resource resource) {
+    return resource == Resource.CPU_STEAL
+        || resource == Resource.CPU
+        || resource == Resource.TASK_QUEUE;
   }
 
   private static boolean followsLoad(Resource resource) {

@@ -62,13 +62,16 @@ public interface LocalNode {
    *
    * @param schedulingNanos for a CPU, also of a thread without other tasks
    * @param queueingNanos for the threads that run requests
+   * @param cpuLoad the share of the CPUs' time that any process used or a hypervisor withheld, or 0
+   *     if it is unknown
    */
   record Delays(
       long diskReadNanos,
       long logSyncNanos,
       long schedulingNanos,
       long queueingNanos,
-      double stealShare) {}
+      double stealShare,
+      double cpuLoad) {}
 
   void applySettings(Settings settings);
 

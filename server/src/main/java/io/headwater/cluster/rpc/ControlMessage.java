@@ -41,10 +41,12 @@ public sealed interface ControlMessage {
    * What a node has measured in its last sample.
    *
    * @param requestRates the requests per second of the partitions that it leads
+   * @param cpuLoad the busy share of its CPUs, or 0 if it is unknown. It ends the heartbeat, and is
+   *     omitted with {@link Heartbeat#spareBytes}.
    */
-  record Measurements(NodeHealth health, SortedMap<Integer, Integer> requestRates) {
+  record Measurements(NodeHealth health, SortedMap<Integer, Integer> requestRates, double cpuLoad) {
     public static final Measurements NONE =
-        new Measurements(NodeHealth.UNMEASURED, Collections.emptySortedMap());
+        new Measurements(NodeHealth.UNMEASURED, Collections.emptySortedMap(), 0);
 
     public long sumRequestRates() {
       return requestRates.values().stream().mapToLong(rate -> rate).sum();
@@ -80,7 +82,8 @@ public sealed interface ControlMessage {
               weight,
               slowResource.isEmpty() ? null : parseConstant(Resource.class, slowResource),
               delays),
-          readMap(reader));
+          readMap(reader),
+          0);
     }
   }
 
@@ -164,7 +167,7 @@ public sealed interface ControlMessage {
         writeMap(assignments, writer);
         writer.writeLong(clockOriginId).writeLong(nanoTime);
         if (spareBytes != Heartbeat.UNKNOWN_SPARE_BYTES) {
-          writer.writeLong(spareBytes);
+          writer.writeLong(spareBytes).writeVarint(Math.round(100 * measurements.cpuLoad()));
         }
       }
       case Probe(boolean reply, long clockOriginId, long nanoTime) ->
@@ -203,21 +206,7 @@ public sealed interface ControlMessage {
     reader.readFormatVersion("control message", FORMAT_VERSION);
     int type = reader.readByte();
     return switch (type) {
-      case 0 ->
-          new Heartbeat(
-              new Announcement(
-                  reader.readBoolean(),
-                  reader.readList(
-                      input ->
-                          new Claim(
-                              input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
-                  reader.readBoolean(),
-                  reader.readList(ByteReader::readString)),
-              Measurements.readFrom(reader),
-              readMap(reader),
-              reader.readLong(),
-              reader.readLong(),
-              reader.getRemaining() > 0 ? reader.readLong() : Heartbeat.UNKNOWN_SPARE_BYTES);
+      case 0 -> readHeartbeat(reader);
       case 1 ->
           new Request(
               reader.readLong(),
@@ -238,6 +227,29 @@ public sealed interface ControlMessage {
       case 4 -> new Probe(reader.readBoolean(), reader.readLong(), reader.readLong());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
+  }
+
+  private static Heartbeat readHeartbeat(ByteReader reader) {
+    var announcement =
+        new Announcement(
+            reader.readBoolean(),
+            reader.readList(
+                input ->
+                    new Claim(input.readVarintAsInt(), input.readVarint(), input.readBoolean())),
+            reader.readBoolean(),
+            reader.readList(ByteReader::readString));
+    Measurements measurements = Measurements.readFrom(reader);
+    SortedMap<Integer, Integer> assignments = readMap(reader);
+    long clockOriginId = reader.readLong();
+    long nanoTime = reader.readLong();
+    long spareBytes = Heartbeat.UNKNOWN_SPARE_BYTES;
+    if (reader.getRemaining() > 0) {
+      spareBytes = reader.readLong();
+      double cpuLoad = Math.min(100, reader.readVarintAsInt()) / 100.0;
+      measurements = new Measurements(measurements.health(), measurements.requestRates(), cpuLoad);
+    }
+    return new Heartbeat(
+        announcement, measurements, assignments, clockOriginId, nanoTime, spareBytes);
   }
 
   private static void writeMap(SortedMap<Integer, Integer> map, ByteWriter writer) {

@@ -15,14 +15,15 @@ class SlowNodeDetectorTest {
   private static final NodeHealth FAST_PEER = new NodeHealth(1, null, createDelays(0.0005));
 
   @Test
-  void nodeOfHalfTheSpeedKeepsHalfItsShareAndRarelyTriesMore() {
+  void diskOfHalfTheSpeedKeepsHalfItsShareAndRarelyTriesMore() {
     var detector = new SlowNodeDetector();
     List<Double> weights = new ArrayList<>();
 
     for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
-      double delaySeconds = detector.getHealth().leaderWeight() > 0.6 ? 0.05 : 0.001;
+      double delaySeconds = detector.getHealth().leaderWeight() > 0.6 ? 0.03 : 0.001;
       detector.addSample(
-          createDelays(delaySeconds), createConditions(Collections.nCopies(4, FAST_PEER)));
+          Map.of(Resource.DISK_READ, delaySeconds),
+          createConditions(Collections.nCopies(4, FAST_PEER)));
       weights.add(detector.getHealth().leaderWeight());
     }
 
@@ -43,10 +44,23 @@ class SlowNodeDetectorTest {
   void moderateDelayDoesNotEmptyANodeWhoseMovesAreCostly() {
     var detector = new SlowNodeDetector();
 
-    addSamples(detector, 100, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.05));
+    addSamples(detector, 100, Map.of(Resource.DISK_READ, 0.03));
     assertThat(detector.getHealth().leaderWeight()).isEqualTo(0.25);
-    addSamples(detector, 20, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.2));
+    addSamples(detector, 20, Map.of(Resource.DISK_READ, 0.05));
     assertThat(detector.getHealth().leaderWeight()).isZero();
+  }
+
+  @Test
+  void longQueuesLowerTheWeightByOneStepUntilTheyEnd() {
+    var detector = new SlowNodeDetector();
+
+    for (int round = 0; round < 5; round++) {
+      addSamples(detector, 100, Map.of(Resource.CPU_STEAL, 0.45, Resource.TASK_QUEUE, 0.2));
+      assertThat(detector.getHealth().leaderWeight()).isEqualTo(0.75);
+      addSamples(detector, 10, Map.of(Resource.CPU_STEAL, 0.45));
+      addSamples(detector, 5, Map.of());
+      assertThat(detector.getHealth().leaderWeight()).isEqualTo(1);
+    }
   }
 
   @Test

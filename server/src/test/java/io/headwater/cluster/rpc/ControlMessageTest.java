@@ -25,7 +25,8 @@ class ControlMessageTest {
             new Announcement(true, claims, true, List.of("b")),
             new ControlMessage.Measurements(
                 new NodeHealth(0.25, Resource.CPU, Map.of(Resource.CPU, 0.012)),
-                new TreeMap<>(Map.of(3, 900))),
+                new TreeMap<>(Map.of(3, 900)),
+                spareBytes == ControlMessage.Heartbeat.UNKNOWN_SPARE_BYTES ? 0 : 0.75),
             new TreeMap<>(Map.of(4, 2)),
             5,
             -9,

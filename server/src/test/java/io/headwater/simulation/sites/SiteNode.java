@@ -130,6 +130,7 @@ final class SiteNode {
             ObservedStores.observeStore(new EngineNodeStore(engine), this, deployment),
             diskReadDelays,
             /* stealShare= */ () -> 0,
+            /* cpuLoad= */ () -> 0,
             new SimulatedSiteMarker(served),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
