@@ -71,3 +71,13 @@ Single runs with eight writers, 768 MB in all, on a busy host:
 
 So the default of 2 GiB is not affected. Refusing large values at a small node was rejected: a follower or a sink must apply what a larger leader has accepted,
 and programs that write them to the small nodes of `local` would break.
+
+Three further single runs of the script's load separate the heap from the rest, by sampling `smaps` every 30 ms. Native memory tracking attributes only about 125 MiB of the rest to the JVM.
+
+| Heap | Peak, MiB | Peak outside the heap, MiB |
+|---|--:|--:|
+| Default | 975 | 393 |
+| A full collection after every 10 ms without one | 713 | 353 |
+| Limited to 320 MiB | 719 | 405 |
+
+So even collecting after each large write would save only about 260 MiB.

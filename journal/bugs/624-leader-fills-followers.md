@@ -6,3 +6,5 @@
 - **Fix.** Each heartbeat carries the sender's spare space. A partition refuses growth unless a majority of its voters is reachable and has space, or no reachable voter is full.
 - **Test.** `LowDiskSpaceTest.refusesGrowthUnlessMostReplicasHaveSpace`
 - **Cost.** Eight bytes per heartbeat, from `cluster_version` 2. With one node down and another full, growing writes are refused although the leader has space.
+- **What remains.** A full minority still applies every write, until its log waits for space; the expected failure is `LowDiskSpaceTest.fullMinorityDoesNotGrow`. No fix was built.
+  Refusing entries would also refuse the deletes that follow them, and the loss of another node would then stop all deletes. It needs the rule of a [full sink](625-full-sink.md): skip the backlog, and receive the final states once they fit.

@@ -12,3 +12,22 @@
   With the markers rolled back too, as in a snapshot of the whole machine or its memory, all state equals that of a site that was only powered off.
 - **Tests.** `OlderDisksTest`; the cases of (a) and (b) failed without the position, and that of (c) without the lower bound. The markers survive the rollbacks of two thirds of the random seeds.
 - **Cost.** Up to 1.2 small synced files per second and node, on a background thread. Each replica decodes its state four times a second. A former source on older disks needs an admission after it has rejoined.
+
+## The last seconds
+
+They stay open, with the expected failure `OlderDisksTest.sinkOnDisksThatLackOnlyTheLastWriteAnswersNoRead`. **For a sink, a fix is possible, and its cost in lag is small.**
+
+The marker must be synced between an entry's commit and its first read. An earlier write would withhold a sink that merely lost power, and a later one leaves a gap.
+A spike made each replica of a sink wait for a shared `fdatasync` of one page between commit and apply, and stopped the leader from reading unapplied entries. It did not store or check positions.
+`bench --mode steady` ran on two sites of one node, with 2,000 writes and 2,000 reads per second, alternately. The host was busy, so compare each sink with the source of its own run.
+
+| Build | Lag p50, ms | Lag p99, ms | Read p99 at the sink, ms | At the source, ms |
+|---|---|---|---|---|
+| Unchanged | 170, 175, 176 | 192, 206, 200 | 2.6, 9.8, 5.3 | 3.3, 11.2, 6.1 |
+| Spike | 173, 178, 180 | 206, 233, 219 | 7.9, 12.4, 17.9 | 9.1, 13.5, 16.5 |
+
+The marker took about 45 syncs per second, with a p99 of 5 to 20 ms. The full load was not measured. These obstacles remain:
+
+- A read of a key with a committed change waits for that sync, and so does every read at a follower. The target for their p99 is 10 ms.
+- The marker directory defaults to that of the configuration file. A slow or hung one would stop a sink, so it needs the stall detection of the data disk.
+- At a source, the sync would precede each reply to a write.

@@ -112,7 +112,10 @@ final class RestartBarrier {
       context.state().source.activeMillis = 0;
       return;
     }
-    context.state().source.activeMillis = now.wallMillis();
+    // Without a majority the site can promise nothing, so its outage has already begun.
+    if (releasePending || sinks.isEmpty() || context.leader().hasCurrentMajority()) {
+      context.state().source.activeMillis = now.wallMillis();
+    }
     if (releasePending) {
       releasePending = false;
       // Even if all sinks have answered: older disks do not list a sink that was added later.

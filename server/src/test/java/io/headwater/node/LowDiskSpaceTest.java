@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
@@ -87,6 +88,25 @@ class LowDiskSpaceTest {
     deployment.simulator.runFor(Duration.ofSeconds(5));
     assertThat(deployment.awaitResult(deployment.submitWrite("a-1", "key")))
         .isEqualTo(Failure.DISK_FULL);
+  }
+
+  @Test
+  void fullMinorityDoesNotGrow() {
+    var deployment = new CoreDeployment(1, List.of("a"), 3, 1);
+    deployment.waitUntilReady();
+    deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+    deployment.hosts.get("a-2").disk.setFreeBytes(MIN_FREE_BYTES / 16);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    deployment.writeKey("a-1", "key");
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    long keyCount =
+        deployment.getCore("a-2").findPartition(0).getReplica().getStore().getKeyCount();
+    assertStillFails(
+        624,
+        "keys at the full node",
+        () -> assertThat(keyCount).as("keys at the full node").isZero());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.headwater.raft;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.wal.DiskAccessException;
@@ -74,6 +75,27 @@ class UnreadableLogTest {
     assertThat(failures).hasSize(nodeCount).allMatch(text -> text.contains("readable again"));
     site.commitEntries(0, 1);
     site.waitUntilConverged();
+  }
+
+  /** The leader reaches both followers before it notices that it has no majority. */
+  @Test
+  void transientErrorOnBothFollowersOfARunningLeaderNeedsNoOverride() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
+    site.commitEntries(0, 50);
+    int leaderNodeId = site.findLeader(0).nodeId;
+    List<SimulatedNode> followers =
+        site.nodes.stream().filter(node -> node.nodeId != leaderNodeId).toList();
+    followers.forEach(SimulatedNode::kill);
+    for (SimulatedNode node : followers) {
+      makeAllSegmentsUnreadable(node);
+      startSupervised(site, node, new ArrayList<>());
+    }
+    site.simulator.runFor(LONG_WAIT);
+
+    followers.forEach(node -> node.data.disk().setAccessHook((_, _) -> {}));
+    site.simulator.runFor(LONG_WAIT);
+
+    assertStillFails(721, "leader", () -> assertThat(site.findLeader(0)).as("leader").isNotNull());
   }
 
   @Test

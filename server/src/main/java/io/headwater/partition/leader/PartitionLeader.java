@@ -8,12 +8,14 @@ import io.headwater.raft.RaftGroup;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a partition's leader for one Raft term. */
 public final class PartitionLeader {
   private final ReplicaView replica;
+  private final RaftGroup group;
   private final long term;
   private final PendingState pendingState;
   private final EntryBuilder entryBuilder;
@@ -26,6 +28,7 @@ public final class PartitionLeader {
   public PartitionLeader(
       ReplicaView replica, RaftGroup group, long term, LeaderScheduler scheduler) {
     this.replica = replica;
+    this.group = group;
     this.term = term;
     this.scheduler = scheduler;
     pendingState = new PendingState(replica.getStore(), replica.getAppliedState());
@@ -50,6 +53,13 @@ public final class PartitionLeader {
   /** Returns the time of the last {@link #recordUnchangedWrite}, but at most {@code maxNanos}. */
   public long getUnchangedWriteNanos(long maxNanos) {
     return unchangedWriteNanos - maxNanos < 0 ? unchangedWriteNanos : maxNanos;
+  }
+
+  /** Returns whether a majority of the voters responds and holds the committed entries. */
+  public boolean hasCurrentMajority() {
+    RaftGroup.Status status = group.getStatus();
+    List<Integer> voters = status.membership().voters();
+    return 2 * voters.stream().filter(status.currentNodeIds()::contains).count() > voters.size();
   }
 
   public ReplicaView getReplica() {

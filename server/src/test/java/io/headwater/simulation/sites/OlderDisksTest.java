@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
@@ -33,6 +34,26 @@ final class OlderDisksTest {
     sites.deployment.network.healAll();
     assertThat(sites.readKey(sites.siteB, key)).isEqualTo(shownWrite);
     sites.checkConvergence();
+  }
+
+  /** A replica samples its position every 250 ms, so the marker misses one of two close writes. */
+  @Test
+  void sinkOnDisksThatLackOnlyTheLastWriteAnswersNoRead() {
+    startSites(1);
+    SiteNode node = sites.siteB.nodes.getFirst();
+    SiteDisks olderDisks;
+    int count = 0;
+    do {
+      olderDisks = SiteDisks.copyDisks(sites.siteB);
+      sites.replicateWrite(sites.siteA, key, sites.siteB);
+    } while (isPositionMarked(node) && ++count < 10);
+    assertThat(isPositionMarked(node)).isFalse();
+    sites.isolateSite(sites.siteB);
+    sites.deployment.history.recording = false;
+
+    rebootWithOlderDisks(olderDisks);
+
+    assertStillFails(703, "read at", () -> assertNoAnswer(sites.siteB));
   }
 
   /** No sink has the lost write, so none contradicts the source. */
@@ -157,6 +178,14 @@ final class OlderDisksTest {
     olderDisks.rollBack(sites.deployment, SiteNode::restoreDataBesideMarkers);
     sites.deployment.startNodes();
     sites.runForSeconds(10);
+  }
+
+  private boolean isPositionMarked(SiteNode node) {
+    return node.site
+        .markers
+        .get(node.nodeId)
+        .getPosition(0)
+        .equals(sites.getLog(node.site).position);
   }
 
   private void assertNoAnswer(Site site) {

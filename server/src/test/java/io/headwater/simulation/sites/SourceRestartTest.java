@@ -159,6 +159,30 @@ final class SourceRestartTest {
     assertNoOperationSucceeds(sites, Kind.READ);
   }
 
+  /** The leader proposes checkpoints for 2 s more, and the followers commit them on resuming. */
+  @ParameterizedTest
+  @CsvSource({"READ, 0", "READ, 0.3", "READ, 0.6", "UPDATE, 0", "UPDATE, 0.3", "UPDATE, 0.6"})
+  void formerSourceRunsNoOperationAfterAPauseOfItsFollowers(Kind kind, double delaySeconds) {
+    var sites = ScriptedSites.startSites(3);
+    sites.runForSeconds(delaySeconds);
+    SiteNode leader = sites.findLeader(sites.siteA);
+    List<SiteNode> followers =
+        sites.siteA.nodes.stream().filter(node -> !node.equals(leader)).toList();
+    followers.forEach(node -> node.process.pause());
+    sites.forcePromotion(sites.siteB, 0);
+
+    followers.forEach(node -> node.process.resume());
+
+    List<ClientOperation> operations = new ArrayList<>();
+    for (int step = 0; step < 5000 && sites.getLog(sites.siteA).isSource(); step++) {
+      assertThat(operations).noneMatch(operation -> operation.succeeded);
+      operations.add(
+          sites.deployment.clients.submitOperation(leader, kind, List.of(sites.getKey(0))));
+      sites.runForSeconds(0.001);
+    }
+    assertThat(sites.getLog(sites.siteA).isSource()).isFalse();
+  }
+
   /** The former source has no lost write, so it serves reads as a sink once it is fenced. */
   @Test
   void drainedFormerSourceAnswersNoReadAsTheSourceAfterAPause() {
