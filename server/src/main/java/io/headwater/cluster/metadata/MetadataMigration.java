@@ -116,6 +116,11 @@ final class MetadataMigration {
         document.epoch() == Epochs.NONE
             ? SiteMember.NO_INCARNATION
             : SiteMember.UNKNOWN_INCARNATION;
+    // Only the first epoch proves that no sink has missed a forced promotion or a restore.
+    boolean reconciled =
+        source
+            && Epochs.getNumber(document.epoch()) == 1
+            && document.sites().stream().allMatch(site -> site.version() == 0 && !site.removed());
     List<SiteMember> members = new ArrayList<>();
     members.add(
         SiteMember.createNew(siteName, SiteMember.State.MEMBER).withIncarnation(incarnation));
@@ -127,7 +132,7 @@ final class MetadataMigration {
               new Version(Epochs.NONE, site.version()),
               /* confirmed= */ false,
               incarnation,
-              Epochs.NONE));
+              reconciled ? document.epoch() : Epochs.NONE));
     }
     // The sites' lists may differ, and the source's must win.
     var revision = new Version(document.epoch(), source ? 1 : 0);

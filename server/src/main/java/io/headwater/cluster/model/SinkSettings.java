@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     report had arrived; null if that is unknown, and below cluster version 2
  * @param readmissionMillis if that site has not answered this source's promotion, when it was
  *     admitted with new disks; null until then, and below cluster version 2
+ * @param removalId the {@code sink remove} that has paused the site; null for an operator's pause,
+ *     and below cluster version 2
  */
 public record SinkSettings(
     String name,
@@ -20,7 +22,8 @@ public record SinkSettings(
     Approval approval,
     @Nullable WaitCause waitCause,
     @Nullable Long lastContactMillis,
-    @Nullable Long readmissionMillis) {
+    @Nullable Long readmissionMillis,
+    @Nullable Long removalId) {
   /**
    * Makes the source raise its epoch above {@code minEpoch}, and above any promise of the site.
    *
@@ -37,7 +40,7 @@ public record SinkSettings(
   }
 
   public static SinkSettings createDefault(String name) {
-    return new SinkSettings(name, false, null, Approval.NONE, null, null, null);
+    return new SinkSettings(name, false, null, Approval.NONE, null, null, null, null);
   }
 
   /** Returns the reset that is in force while the source is in {@code epoch}, or 0. */
@@ -51,33 +54,55 @@ public record SinkSettings(
   }
 
   public SinkSettings withPaused(boolean value) {
+    return withPause(value, null);
+  }
+
+  public SinkSettings pauseForRemoval(long id) {
+    return withPause(true, id);
+  }
+
+  private SinkSettings withPause(boolean value, @Nullable Long id) {
     return new SinkSettings(
-        name, value, epochOverride, approval, waitCause, lastContactMillis, readmissionMillis);
+        name, value, epochOverride, approval, waitCause, lastContactMillis, readmissionMillis, id);
   }
 
   public SinkSettings withEpochOverride(@Nullable EpochOverride value) {
     return new SinkSettings(
-        name, paused, value, approval, waitCause, lastContactMillis, readmissionMillis);
+        name, paused, value, approval, waitCause, lastContactMillis, readmissionMillis, removalId);
   }
 
   public SinkSettings withApproval(Approval value) {
     return new SinkSettings(
-        name, paused, epochOverride, value, waitCause, lastContactMillis, readmissionMillis);
+        name,
+        paused,
+        epochOverride,
+        value,
+        waitCause,
+        lastContactMillis,
+        readmissionMillis,
+        removalId);
   }
 
   public SinkSettings withWaitCause(@Nullable WaitCause value) {
     return new SinkSettings(
-        name, paused, epochOverride, approval, value, lastContactMillis, readmissionMillis);
+        name,
+        paused,
+        epochOverride,
+        approval,
+        value,
+        lastContactMillis,
+        readmissionMillis,
+        removalId);
   }
 
   public SinkSettings withLastContactMillis(@Nullable Long value) {
     return new SinkSettings(
-        name, paused, epochOverride, approval, waitCause, value, readmissionMillis);
+        name, paused, epochOverride, approval, waitCause, value, readmissionMillis, removalId);
   }
 
   public SinkSettings withReadmissionMillis(@Nullable Long value) {
     return new SinkSettings(
-        name, paused, epochOverride, approval, waitCause, lastContactMillis, value);
+        name, paused, epochOverride, approval, waitCause, lastContactMillis, value, removalId);
   }
 
   /** Returns the default settings with the times that the loss window needs. */

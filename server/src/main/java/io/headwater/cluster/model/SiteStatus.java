@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -226,7 +227,13 @@ public record SiteStatus(
       List<Outage> outages,
       List<LedPartition> ledPartitions,
       Map<String, Long> replayPeakWrites,
-      List<Link> links) {}
+      List<Link> links,
+      List<String> unlistedSites) {
+    public NodeReport {
+      // Release 0.4.0 omits this field.
+      unlistedSites = Objects.requireNonNullElse(unlistedSites, List.of());
+    }
+  }
 
   /**
    * A partition, as its leader sees it.

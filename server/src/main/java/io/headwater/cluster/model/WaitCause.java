@@ -12,6 +12,7 @@ public record WaitCause(String cause, @Nullable Command requiredCommand) {
   /** The operator's command that ends a wait. */
   public enum Command {
     PROMOTE,
+    SINK_ADD,
     SINK_ADD_FORCE,
     SINK_RESET,
     SINK_RESET_FORCE

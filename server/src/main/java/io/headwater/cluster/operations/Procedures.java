@@ -168,7 +168,8 @@ public final class Procedures {
         listLeaderlessPartitions(),
         listLedPartitions(),
         collector.getReplayPeaks(),
-        node.getLinks());
+        node.getLinks(),
+        node.getUnlistedSites());
   }
 
   private List<LedPartition> listLedPartitions() {

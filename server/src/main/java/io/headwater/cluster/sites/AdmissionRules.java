@@ -123,7 +123,7 @@ record AdmissionRules(
     return isReconciled(member)
         ? null
         : createResetRequest(
-            "it has not been an exact copy since a forced promotion, a restore or a change of the members",
+            "it has not been an exact copy since a forced promotion, a restore, a change of the members or an upgrade from a release before 0.4.0",
             WaitCause.Command.SINK_RESET);
   }
 

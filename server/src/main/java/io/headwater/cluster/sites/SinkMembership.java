@@ -80,14 +80,19 @@ public final class SinkMembership {
    * @param force whether to wait for no majority, and for no other copy of the synchronous keys
    */
   public CompletableFuture<List<String>> removeSink(String name, boolean force) {
+    var removal = new SynchronousRemoval(context, name);
     return pollDocument(document -> force || permitsRemoval(document, name))
         .thenCompose(
             document ->
                 force || !permitsRemoval(document, name)
                     ? CompletableFuture.completedFuture(document)
-                    : new SynchronousRemoval(context, name).awaitOtherCopy(document))
+                    : removal.awaitOtherCopy(document))
         .thenCompose(
-            _ -> context.metadata().updateDocument(current -> removeSite(current, name, force)))
+            _ ->
+                context
+                    .metadata()
+                    .updateDocument(
+                        current -> removeSite(removal.requirePause(current), name, force)))
         .thenCompose(_ -> pollDocument(document -> force || !isRemovalPending(document, name)))
         .thenApply(
             document -> {

@@ -39,6 +39,7 @@ public final class SiteSupervisor {
   private final CandidacyDriver driver;
   private final LearnerAdmission admission;
   private final CatchUpBarrier catchUp;
+  private final RemovalPauses removalPauses;
   private final BackgroundStep catchUpCheck;
   private final BackgroundStep sampling;
   private final BackgroundStep resumption;
@@ -58,6 +59,7 @@ public final class SiteSupervisor {
     reportDeadlineNanos = context.control().computeDeadline(REPORT_DELAY);
     driver = new CandidacyDriver(context, queries);
     catchUp = new CatchUpBarrier(context, queries);
+    removalPauses = new RemovalPauses(context.control());
     catchUpCheck = new BackgroundStep(context.control(), "the check of the joining sites");
     admission = new LearnerAdmission(context, queries, catchUp, node);
     sampling = new BackgroundStep(context.control(), "the sample of the partitions");
@@ -148,6 +150,7 @@ public final class SiteSupervisor {
     var rules =
         new SourceRules(context.control(), List.copyOf(gossip.getReports().values()), catchUp);
     result = queries.getContactTimes().storeReadmissions(rules.updateMembership(result));
+    result = removalPauses.endExpiredPauses(result);
     // A source that lacks its data raises its epoch only for an operator's reset.
     return summary.hasLearner() && SourceRules.getOverriddenEpoch(result) < result.epoch()
         ? result

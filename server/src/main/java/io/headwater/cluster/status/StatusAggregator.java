@@ -195,7 +195,27 @@ public final class StatusAggregator {
       }
     }
     WaitCause cause = document.findWaitCause();
-    return cause != null ? cause : findInactiveFailover();
+    if (cause != null) {
+      return cause;
+    }
+    return document.epoch() == Epochs.NONE ? findUnlistedSite() : findInactiveFailover();
+  }
+
+  /** An emptied site has forgotten the sites that its configuration does not list. */
+  private @Nullable WaitCause findUnlistedSite() {
+    return nodes.stream()
+        .flatMap(
+            node -> node.report() == null ? Stream.empty() : node.report().unlistedSites().stream())
+        .filter(site -> document.findSite(site) == null)
+        .sorted()
+        .findFirst()
+        .map(
+            site ->
+                new WaitCause(
+                    "this site is empty, and refuses the connections of %s, which replication.sites does not list. If that site belongs to this deployment, run `sink add %1$s --link-addresses HOST:PORT,...` here"
+                        .formatted(site),
+                    WaitCause.Command.SINK_ADD))
+        .orElse(null);
   }
 
   private @Nullable WaitCause findInactiveFailover() {

@@ -57,8 +57,29 @@ final class MetadataMigrationTest {
     assertThat(migrateDocument("a", Epochs.getHighestEpoch(2)).epochs().isRevocable()).isTrue();
   }
 
-  /** Returns the document of the site "a" in version 2, whose source is {@code sourceSite}. */
+  @Test
+  void sinkIsReconciledOnlyInAFirstEpochWithUnchangedMembers() {
+    long firstEpoch = Epochs.getHighestEpoch(1);
+
+    assertThat(getReconciledEpoch(firstEpoch, /* removesSiteC= */ false)).isEqualTo(firstEpoch);
+    assertThat(getReconciledEpoch(firstEpoch, /* removesSiteC= */ true)).isEqualTo(Epochs.NONE);
+    assertThat(getReconciledEpoch(EPOCH, /* removesSiteC= */ false)).isEqualTo(Epochs.NONE);
+  }
+
+  private static long getReconciledEpoch(long epoch, boolean removesSiteC) {
+    return migrateDocument("a", epoch, epoch, removesSiteC)
+        .membership()
+        .findSite("b")
+        .reconciledEpoch();
+  }
+
   private static SiteMetadata migrateDocument(String sourceSite, long baseEpoch) {
+    return migrateDocument(sourceSite, EPOCH, baseEpoch, /* removesSiteC= */ true);
+  }
+
+  /** Returns the document of the site "a" in version 2, whose source is {@code sourceSite}. */
+  private static SiteMetadata migrateDocument(
+      String sourceSite, long epoch, long baseEpoch, boolean removesSiteC) {
     String layout =
         new String(
             Json.encodeValue(TestDocuments.createEmpty("a", List.of("a"), 2).layout()), UTF_8);
@@ -69,12 +90,13 @@ final class MetadataMigrationTest {
          "sites": [
            {"name": "b", "version": 0, "removed": false, "link_addresses": [], "former_addresses": [],
             "overrides_config": false},
-           {"name": "c", "version": 16777216, "removed": true, "link_addresses": [],
+           {"name": "c", "version": %d, "removed": %b, "link_addresses": [],
             "former_addresses": [], "overrides_config": false}],
          "remote_sites": [{"name": "b", "paused": true, "reset_id": 0},
                           {"name": "c", "paused": false, "reset_id": 0}]}
         """
-            .formatted(layout, EPOCH, sourceSite, baseEpoch);
+            .formatted(
+                layout, epoch, sourceSite, baseEpoch, removesSiteC ? 16777216 : 0, removesSiteC);
     return MetadataMigration.migrateDocument(
         Json.decodeValue(json.getBytes(UTF_8), MetadataMigration.Document.class), "a");
   }
