@@ -5,5 +5,7 @@
 - **Cause.** The source trusted its record of such writes, although 0.2.0 had not kept one.
 - **Failed attempt.** A sink's record from an earlier format counted as released, so every lost write of that sink was a conflict. That brought back [bug 74](074-upgrade-during-rejoin.md):
   only `--overwrite` could apply them, which also replaces every key that has really changed. That is worse, so the change was undone.
-- **Open.** The earlier release stored nothing about such writes, so their keys look like unchanged ones. The expected failure is `SinkRecordUpgradeTest`.
-- **Now a stated limit** in `docs/reference/limits.md`. `apply` counts the keys from before an upgrade as `pre_upgrade_count`, and prints a warning.
+- **Fix.** The earlier release stored nothing about such writes, so their keys look like unchanged ones. A plain `apply` now keeps every group from before the upgrade, says why, and exits with 1.
+  `--epoch` or `--key` applies them with the usual check, which still protects keys that have really changed, and warns. The takeover's age comes from the epochs of all sites, because a site that is upgraded in a cut has not seen it.
+- **Tests.** `PreUpgradeApplyTest` and `InterruptedFixtureTest`. With real processes of 0.1.0, a plain `apply` undid an `SADD` before the fix.
+- **Cost.** The case of bug 74 needs `--epoch` now. So do incidents of 0.3.0, whose data may have come from 0.2.0.

@@ -5,4 +5,4 @@
 - **Cause.** That release did not record that it had purged lost deletes, and each later purge overwrites the horizon that could show it.
 - **Not fixed.** Treating all its lists as incomplete would refuse all its lost writes, since each may belong to a transaction. That is worse, as in [bug 362](362-apply-after-upgrade.md).
 - **Test.** None: the reproduction needs a build of 0.1.0.
-- **Now a stated limit**, with the warning of bug 362.
+- **Now** a plain `apply` keeps such writes listed, as in bug 362. With `--epoch` or `--key` it is a stated limit.

@@ -15,4 +15,4 @@
 - **Fix.** The site that ran `apply` keeps the rows too, and a source keeps them when it is fenced. A row holds the position of the apply, and counts while the history contains it.
 - **Tests.** `LostWriteOrderTest.repeatsAWriteThatTwoSitesListOnceAcrossChangesOfSource` failed in both cases. `repeatsAWriteAgainWhoseRepetitionWasLost` guards the opposite mistake.
 - **Cost.** A row now has 33 bytes, and the site that ran `apply` keeps its rows until it is the source.
-- **What remains.** With four or more sites, the source can move to one that has no row. It reports a conflict, which only `--overwrite` repeats. Replicating the rows as hidden records would close that; it was not built.
+- **What remained.** The source could move to a site that has no row: [bug 791](791-overwrite-at-third-source.md).

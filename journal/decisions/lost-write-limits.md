@@ -8,7 +8,7 @@ Take two runs in which a cut-off source of such a release acknowledges `SET key 
 Those releases store nothing for that `DEL`, so all disks are equal after the upgrade, and `apply` must do the same in both runs.
 It should repeat the write in the first run ([bug 74](../bugs/074-upgrade-during-rejoin.md)), and keep it in the second ([bug 362](../bugs/362-apply-after-upgrade.md)). No rule does both.
 
-Keeping every such write is possible, but then the operator can only use `--overwrite`, which undoes the same `DEL`. So `apply` repeats it, counts it in `pre_upgrade_count`, and warns. Incidents after an upgrade are not affected.
+Making every such write a conflict leaves only `--overwrite`, which also undoes recorded changes. So the operator decides: a plain `apply` keeps it, and `--epoch` or `--key` repeats it, counts it in `pre_upgrade_count`, and warns. Incidents after an upgrade are not affected.
 
 ## `loss_window.start` omits a removed source that was never fenced
 

@@ -259,22 +259,25 @@ final class LostWritesCommand {
     }
 
     private static String formatResult(JsonNode result) {
+      long preUpgradeCount = result.path("pre_upgrade_refused_count").asLong();
       return String.format(Locale.ROOT, "Applied: %,d.%n", result.path("applied_count").asLong())
           + formatKeptCount(
-              result.path("conflict_count"), "a key of their group may have changed since")
+              result.path("conflict_count").asLong(), "a key of their group may have changed since")
           + formatKeptCount(
-              result.path("refused_count"),
+              preUpgradeCount,
+              "they were lost under a release before 0.4.0, which did not record every FLUSHALL, delete or write that changed no byte (--epoch or --key applies them, and can undo such a write)")
+          + formatKeptCount(
+              result.path("refused_count").asLong() - preUpgradeCount,
               "they are uncertain, or their group is too large or may lack a purged delete")
           + formatKeptCount(
-              result.path("unselected_count"),
+              result.path("unselected_count").asLong(),
               "they were not selected (earlier incidents need --epoch)");
     }
 
-    private static String formatKeptCount(JsonNode count, String cause) {
-      return count.asLong() == 0
+    private static String formatKeptCount(long count, String cause) {
+      return count == 0
           ? ""
-          : String.format(
-              Locale.ROOT, "Kept in the list because %s: %,d.%n", cause, count.asLong());
+          : String.format(Locale.ROOT, "Kept in the list because %s: %,d.%n", cause, count);
     }
   }
 

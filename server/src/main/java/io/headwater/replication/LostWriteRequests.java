@@ -12,6 +12,7 @@ import io.headwater.replication.lostwrites.LostWriteMigration;
 import io.headwater.replication.lostwrites.LostWriteReceiver;
 import io.headwater.replication.lostwrites.LostWriteRestore;
 import io.headwater.replication.lostwrites.OverwritePreview;
+import io.headwater.replication.lostwrites.RepeatedWrites;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.protocol.SinkMessage;
@@ -219,6 +220,7 @@ final class LostWriteRequests {
         result,
         () -> {
           requireCompleteList(selection);
+          incidents.upgradeEpoch = Math.max(incidents.upgradeEpoch, selection.upgradeEpoch());
           long epoch = context.state().epoch;
           List<Groups> selected =
               selectIncidents(selection, incident -> isApplicable(incident, selection));
@@ -231,17 +233,19 @@ final class LostWriteRequests {
                 closeLocalScope();
                 restore =
                     new LostWriteRestore(
-                        context,
-                        commandId,
-                        epoch,
-                        groups,
-                        selection.keys().isEmpty(),
-                        overwrite,
-                        start,
-                        result);
+                        context, commandId, epoch, groups, selection, overwrite, start, result);
                 resumeRestore();
               });
         });
+  }
+
+  RepeatedWrites.Page readRepeatedWrites(byte[] lastHash) {
+    return RepeatedWrites.readPage(context, lastHash);
+  }
+
+  void addRepeatedWrites(RepeatedWrites.Page page, CompletableFuture<Boolean> result) {
+    RepeatedWrites.addPage(context, page);
+    context.commitState(() -> result.complete(true));
   }
 
   private boolean isApplicable(Incident incident, WriteSelection selection) {

@@ -12,6 +12,7 @@ import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
+import io.headwater.replication.lostwrites.RepeatedWrites;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplicationStatus;
@@ -221,6 +222,18 @@ public final class ReplicatedPartition implements ReplicationControl {
   public CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection) {
     return submitRequest(
         (leading, result) -> leading.getLostWrites().previewOverwrite(selection, result));
+  }
+
+  @Override
+  public CompletableFuture<RepeatedWrites.Page> readRepeatedWrites(byte[] lastHash) {
+    return submitRequest(
+        (leading, result) -> result.complete(leading.getLostWrites().readRepeatedWrites(lastHash)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> addRepeatedWrites(RepeatedWrites.Page page) {
+    return submitRequest(
+        (leading, result) -> leading.getLostWrites().addRepeatedWrites(page, result));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.headwater.replication.fullsync.VerifyResult;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
+import io.headwater.replication.lostwrites.RepeatedWrites;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -101,6 +102,12 @@ public interface ReplicationControl {
 
   /** Returns what {@link #applyLostWrites} would replace with {@code overwrite}. */
   CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection);
+
+  /** See {@link RepeatedWrites#readPage}. */
+  CompletableFuture<RepeatedWrites.Page> readRepeatedWrites(byte[] lastHash);
+
+  /** Commits {@link RepeatedWrites#addPage}. */
+  CompletableFuture<Boolean> addRepeatedWrites(RepeatedWrites.Page page);
 
   /** Forgets the selected lost writes and conflicts, and releases their keys from quarantine. */
   CompletableFuture<DiscardResult> discardUnresolvedWrites(

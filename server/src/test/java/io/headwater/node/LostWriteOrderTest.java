@@ -4,10 +4,12 @@ import static io.headwater.node.TakeoverScript.ABSENT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +77,50 @@ class LostWriteOrderTest {
   }
 
   @Test
+  void repeatsWritesThatTwoSitesListOnceAtASourceThatHasNotAppliedThem() {
+    List<String> keys = IntStream.range(0, 1200).mapToObj(index -> "coins" + index).toList();
+    TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(keys);
+
+    assertThat(overwriteAtSiteC(fourSites)).isEqualTo(new ApplyResult(keys.size(), 0, 0, 0));
+    assertThat(keys)
+        .allSatisfy(key -> assertThat(fourSites.readKeys("c", key)).containsExactly("30"));
+  }
+
+  @Test
+  void overwriteAwaitsTheEarlierSourceOrTheSiteThatHasAppliedTheWrite() {
+    TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(List.of("coins"));
+    fourSites.cutSites("a", "b");
+
+    assertThatThrownBy(() -> overwriteAtSiteC(fourSites))
+        .hasMessageContainingAll("b does not answer", "sink remove b");
+    fourSites.healLinksExcept("b");
+
+    assertThat(overwriteAtSiteC(fourSites)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(fourSites.readKeys("c", "coins")).containsExactly("30");
+  }
+
+  /**
+   * Sites a and c list {@code keys}. Site a applies them at site b, where a client changes them.
+   */
+  private static TakeoverScript applyBeforeSwitchoverToSiteD(List<String> keys) {
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1);
+    var fourSites = new TakeoverScript(deployment);
+    fourSites.cutSites("b", "d");
+    keys.forEach(key -> fourSites.writeKeys("a", key + "=100"));
+    fourSites.promoteIsolatedSite("b");
+    fourSites.healLinks("b");
+    assertThat(fourSites.applyWrites(DEFAULT, false).appliedCount()).isEqualTo(keys.size());
+    keys.forEach(key -> fourSites.writeKeys("b", key + "=30"));
+    deployment.awaitResult(deployment.getOperations("d-1").promoteSite(false, 0));
+    fourSites.waitUntilStreaming("d");
+    return fourSites;
+  }
+
+  private static ApplyResult overwriteAtSiteC(TakeoverScript script) {
+    return script.deployment.awaitResult(script.getLostWrites("c").applyWrites(DEFAULT, true));
+  }
+
+  @Test
   void repeatsAWriteAgainWhoseRepetitionWasLost() {
     var deployment = new CoreDeployment(1, List.of("a", "b", "c", "d"), 1, 1);
     var fourSites = new TakeoverScript(deployment);
@@ -128,8 +174,9 @@ class LostWriteOrderTest {
     assertThat(sites.runTransaction("c", "SISMEMBER admins eve")).isEqualTo(":0");
   }
 
-  @Test
-  void doesNotRepeatAGroupThatAnEarlierSourceMayHaveApplied() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotRepeatAGroupThatAnEarlierSourceMayHaveApplied(boolean earlierSourceRemoved) {
     sites.cutSites("a");
     sites.writeKeys("a", "coins=100");
     sites.promoteIsolatedSite("b");
@@ -142,8 +189,13 @@ class LostWriteOrderTest {
     sites.writeKeys("b", "coins=30");
     switchSource("c");
 
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(0, 0, 1, 0));
+    if (earlierSourceRemoved) {
+      sites.removeSink("c", "b");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(0, 0, 1, 0));
+      }
+    } else {
+      assertThat(sites.applyWrites(DEFAULT, true)).isEqualTo(new ApplyResult(1, 0, 0, 0));
     }
     assertThat(sites.readKeys("c", "coins")).containsExactly("30");
   }

@@ -70,7 +70,13 @@ class InterruptedFixtureTest {
     assertThat(listLostKeys(SOURCE)).containsAll(lostKeys);
     assertThat(checkReads(SITE_C)).containsExactlyInAnyOrderElementsOf(lostKeys);
 
-    deployment.runAdmin(SITE_C, "lost-writes", "apply", "--yes");
+    List<String> listedKeys = listLostKeys(SITE_C);
+    CommandResult refusal = deployment.runAdmin(SITE_C, "lost-writes", "apply", "--yes");
+    assertThat(refusal.exitCode()).isOne();
+    assertThat(refusal.output()).contains("Applied: 0.", "lost under a release before 0.4.0");
+    assertThat(listLostKeys(SITE_C)).isEqualTo(listedKeys);
+
+    deployment.runAdmin(SITE_C, "lost-writes", "apply", "--yes", "--epoch=1");
     checkReads(SITE_C);
     Map<String, String> expected = new TreeMap<>(leadData);
     if (name.equals("awaited-offer")) {

@@ -9,6 +9,7 @@ import io.headwater.cluster.rpc.CallClient;
 import io.headwater.cluster.rpc.CallResults;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SiteContext;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
@@ -72,17 +73,20 @@ public final class LostWriteOperations {
   private final ControlContext context;
   private final MetadataGroup metadata;
   private final CallClient calls;
+  private final RepeatedWriteTransfer repeatedWrites;
 
-  LostWriteOperations(ControlContext context, MetadataGroup metadata, CallClient calls) {
-    this.context = context;
-    this.metadata = metadata;
-    this.calls = calls;
+  LostWriteOperations(SiteContext sites) {
+    context = sites.control();
+    metadata = sites.group();
+    calls = sites.calls();
+    repeatedWrites = new RepeatedWriteTransfer(sites);
   }
 
   static void registerHandlers(
       CallServer server,
       Supplier<SiteMetadata> documents,
       IntFunction<ReplicationControl> controls) {
+    RepeatedWriteTransfer.registerHandlers(server, controls);
     server.registerProcedure(
         LIST,
         (partition, request) ->
@@ -164,12 +168,25 @@ public final class LostWriteOperations {
         APPLY,
         selection,
         (commandId, scope) ->
-            selectIncident(selection, overwrite)
+            selectIncident(selection.withUpgradeEpoch(findUpgradeEpoch()), overwrite)
+                .thenCompose(
+                    selected ->
+                        overwrite
+                            ? repeatedWrites.copyRows(selected).thenApply(_ -> selected)
+                            : CompletableFuture.completedFuture(selected))
                 .thenApply(
                     selected ->
                         new ApplyRequest(
                             commandId, new CheckRequest(scope.startEpoch, selected), overwrite)),
         ApplyResult::addResult);
+  }
+
+  /** A site that was upgraded in a cut learns only from its source how old the takeover is. */
+  private long findUpgradeEpoch() {
+    return metadata.getDocument().epochs().listActiveEpochs().stream()
+        .filter(EpochRecord::legacy)
+        .mapToLong(EpochRecord::epoch)
+        .reduce(Epochs.NONE, Math::max);
   }
 
   /** See {@link ReplicationControl#previewOverwrite}. */

@@ -112,6 +112,7 @@ public final class SiteOperations {
   private final RemoteKeyCounts keyCounts;
   private final HotKeyCollector hotKeys;
   private final KeyLookup keyLookup;
+  private final LostWriteOperations lostWrites;
   private final SwitchoverCoordinator switchover;
 
   public SiteOperations(
@@ -140,6 +141,7 @@ public final class SiteOperations {
     this.keyCounts = keyCounts;
     this.hotKeys = hotKeys;
     this.keyLookup = keyLookup;
+    lostWrites = new LostWriteOperations(sites);
   }
 
   public CopyOperations getCopyOperations() {
@@ -151,7 +153,7 @@ public final class SiteOperations {
   }
 
   public LostWriteOperations getLostWrites() {
-    return new LostWriteOperations(context, group, calls);
+    return lostWrites;
   }
 
   public HotKeyCollector getHotKeys() {

@@ -9,16 +9,19 @@ package io.headwater.replication.lostwrites;
  * @param unselectedCount kept because they were not selected
  * @param preUpgradeCount the part of {@code appliedCount} from a takeover by an earlier release,
  *     which may not have recorded all that the conflict check needs
+ * @param preUpgradeRefusedCount the part of {@code refusedCount} that is from such a takeover, and
+ *     needs an explicit selection
  */
 public record ApplyResult(
     long appliedCount,
     long conflictCount,
     long refusedCount,
     long unselectedCount,
-    long preUpgradeCount) {
+    long preUpgradeCount,
+    long preUpgradeRefusedCount) {
   public ApplyResult(
       long appliedCount, long conflictCount, long refusedCount, long unselectedCount) {
-    this(appliedCount, conflictCount, refusedCount, unselectedCount, 0);
+    this(appliedCount, conflictCount, refusedCount, unselectedCount, 0, 0);
   }
 
   public ApplyResult addResult(ApplyResult other) {
@@ -27,6 +30,7 @@ public record ApplyResult(
         conflictCount + other.conflictCount,
         refusedCount + other.refusedCount,
         unselectedCount + other.unselectedCount,
-        preUpgradeCount + other.preUpgradeCount);
+        preUpgradeCount + other.preUpgradeCount,
+        preUpgradeRefusedCount + other.preUpgradeRefusedCount);
   }
 }

@@ -14,9 +14,11 @@ import io.headwater.replication.session.ReplyMemory;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.CommandCounts;
 import io.headwater.replication.state.Incident;
+import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.Table;
 import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
@@ -58,6 +60,7 @@ public final class LostWriteRestore {
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
   private final boolean wholeIncidents;
+  private final long preUpgradeRefusedCount;
   private @Nullable Session session;
 
   /** The unanswered page of the first of {@link #remainingGroups}. */
@@ -72,16 +75,15 @@ public final class LostWriteRestore {
   private long refusedCount;
 
   /**
-   * Each of {@code selected} is a whole incident if {@code wholeIncidents} is set. A page can
-   * arrive after the command has failed, so {@code overwrite} replaces no change after {@code
-   * start} of the command.
+   * {@code selected} is the result of {@code selection}. A page can arrive after the command has
+   * failed, so {@code overwrite} replaces no change after {@code start} of the command.
    */
   public LostWriteRestore(
       LeaderContext context,
       long commandId,
       long epoch,
       List<Groups> selected,
-      boolean wholeIncidents,
+      WriteSelection selection,
       boolean overwrite,
       SinkMessage.OverwriteLimit start,
       CompletableFuture<ApplyResult> result) {
@@ -89,7 +91,7 @@ public final class LostWriteRestore {
     this.commandId = commandId;
     this.epoch = epoch;
     sourceSite = context.state().sourceSite;
-    this.wholeIncidents = wholeIncidents;
+    wholeIncidents = selection.keys().isEmpty();
     this.overwrite = overwrite;
     overwriteLimit =
         overwrite && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
@@ -97,7 +99,16 @@ public final class LostWriteRestore {
             : null;
     this.result = result;
     lastLiveNanos = context.getNanoTime();
-    remainingGroups.addAll(selected);
+    Incidents incidents = context.state().incidents;
+    for (Groups groups : selected) {
+      // Releases before 0.4.0 did not record every write that the conflict check needs.
+      if (groups.epoch() < incidents.upgradeEpoch && !overwrite && !selection.isExplicit()) {
+        refusedCount += incidents.getOrCreateIncident(groups.kind(), groups.epoch()).writeCount;
+      } else {
+        remainingGroups.add(groups);
+      }
+    }
+    preUpgradeRefusedCount = refusedCount;
   }
 
   /** Returns whether the restore waits for {@link #attachSession}. */
@@ -264,7 +275,8 @@ public final class LostWriteRestore {
             conflictCount,
             refusedCount,
             remainingCount - conflictCount - refusedCount,
-            getCounts().preUpgradeCount());
+            getCounts().preUpgradeCount(),
+            preUpgradeRefusedCount);
     current.scope.commitState(() -> result.complete(totals));
   }
 

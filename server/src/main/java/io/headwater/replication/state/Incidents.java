@@ -23,7 +23,8 @@ public final class Incidents {
   public @Nullable ExportProgress export;
 
   /**
-   * The partition's epoch when it was upgraded from a release before 0.4.0, or {@link Epochs#NONE}.
+   * The highest epoch that this partition or, as of the last apply, another site has had under a
+   * release before 0.4.0, or {@link Epochs#NONE}.
    */
   public long upgradeEpoch = Epochs.NONE;
 

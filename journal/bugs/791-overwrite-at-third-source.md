@@ -1,0 +1,19 @@
+# Bug 791: `lost-writes apply --overwrite` repeated a write that an earlier source had repeated
+
+- **Found by** an independent model that tested the fix of [bug 608](608-apply-drops-equal-increment.md).
+- **Symptom.** Two sites list a write. One applies it, a client changes the key, and the source moves to a fourth site. `--overwrite` at the other one took the client's change back.
+- **Cause.** Only the source that repeats a write and the site that ran `apply` keep its row in `RepeatedWrites`.
+
+| Option | Verdict, by reading the code |
+|---|---|
+| Replicate the rows as hidden records | Rejected. They would need rules for `FLUSHALL`, lost writes, quarantine and deletion, on the data path. |
+| Refuse `--overwrite` of a changed key after any change of source | Rejected. That is the command's only use. |
+| Copy the rows to the source when `--overwrite` needs them | Chosen. |
+
+- **Fix.** If another site has been the source since the incident, the command first copies all sites' rows to the current source (`RepeatedWriteTransfer`), whose check is unchanged.
+  A source writes each row atomically with its write, so the earlier sources must answer; the command fails otherwise. If such a site is removed or emptied, the row of the site that ran `apply` stands in for it.
+  So it does if only the first source after the incident is silent, which never held those writes. Requiring that site too refused the command after an ordinary second failover, as `QuarantineTest` showed.
+- **Tests.** `LostWriteOrderTest.repeatsWritesThatTwoSitesListOnceAtASourceThatHasNotAppliedThem` and `overwriteAwaitsTheEarlierSourceOrTheSiteThatHasAppliedTheWrite` failed before. So did the same case on real processes.
+  A group whose reply was lost before a switchover ([bug 71](071-group-applied-twice.md)) now counts as applied; its test expects the refusal only once the earlier source is removed.
+- **Cost.** Two new calls between sites, from cluster version 2, and two round trips per 512 rows of a partition. `--overwrite` can fail while an earlier source is unreachable.
+- **Limit.** No row is found if that source is gone or silent and the site that ran `apply` never got its reply, or if both are gone.

@@ -1,0 +1,172 @@
+package io.headwater.cluster.operations;
+
+import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
+
+import io.headwater.cluster.model.EpochRecord;
+import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.rpc.CallServer;
+import io.headwater.cluster.rpc.Procedure;
+import io.headwater.cluster.sites.SiteContext;
+import io.headwater.record.Epochs;
+import io.headwater.replication.ReplicationControl;
+import io.headwater.replication.lostwrites.RepeatedWrites;
+import io.headwater.replication.lostwrites.RepeatedWrites.Page;
+import io.headwater.replication.state.WriteSelection;
+import io.headwater.transport.ClusterVersionRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Copies the {@link RepeatedWrites} of all sites to the source. Only the source that repeated a
+ * write and the site that listed it have its row, and an overwrite would repeat it at any other.
+ */
+final class RepeatedWriteTransfer {
+  record ReadRequest(int partition, byte[] lastHash) {}
+
+  record AddRequest(int partition, Page page) {}
+
+  private record Transfer(String source, Set<String> silentSites) {}
+
+  private static final Procedure<ReadRequest, Page> READ_PAGE =
+      new Procedure<>("read_repeated_writes", ReadRequest.class, Page.class);
+  private static final Procedure<AddRequest, Boolean> ADD_PAGE =
+      new Procedure<>("add_repeated_writes", AddRequest.class, Boolean.class);
+
+  /** Covers an election at the other site. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final SiteContext context;
+
+  /** Also answers other sites. */
+  RepeatedWriteTransfer(SiteContext context) {
+    this.context = context;
+    context
+        .remoteCalls()
+        .registerProcedure(READ_PAGE, request -> callLeader(READ_PAGE, request, request.partition));
+    context
+        .remoteCalls()
+        .registerProcedure(ADD_PAGE, request -> callLeader(ADD_PAGE, request, request.partition));
+  }
+
+  static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
+    server.registerProcedure(
+        READ_PAGE,
+        (partition, request) -> controls.apply(partition).readRepeatedWrites(request.lastHash));
+    server.registerProcedure(
+        ADD_PAGE,
+        (partition, request) -> controls.apply(partition).addRepeatedWrites(request.page));
+  }
+
+  /**
+   * Does nothing unless another site has been the source since the incident of {@code selection}.
+   */
+  CompletableFuture<Void> copyRows(WriteSelection selection) {
+    SiteMetadata document = context.getDocument();
+    String source = document.sourceSite();
+    List<String> laterSources =
+        document.epochs().listActiveEpochs().stream()
+            .filter(record -> followsIncident(document, record, selection))
+            .map(EpochRecord::sourceSite)
+            .toList();
+    if (laterSources.stream().allMatch(source::equals)
+        || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
+      return CompletableFuture.allOf();
+    }
+    var transfer = new Transfer(source, new TreeSet<>());
+    return CompletableFuture.allOf(
+            Stream.concat(Stream.of(context.getSiteName()), document.listRemoteSites().stream())
+                .filter(site -> !site.equals(source))
+                .map(site -> copySite(transfer, site))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> requireAnswers(transfer.silentSites, laterSources));
+  }
+
+  /**
+   * The first of {@code laterSources} never held the lost writes. So another site has run each
+   * apply there, and its rows stand in for those of that source.
+   */
+  private static void requireAnswers(Set<String> silentSites, List<String> laterSources) {
+    if (silentSites.equals(Set.of(laterSources.getFirst()))) {
+      return;
+    }
+    for (String site : silentSites) {
+      if (laterSources.contains(site)) {
+        throw new OperationException(
+            UNAVAILABLE,
+            "%s does not answer, and may have repeated these writes as an earlier source; repeat the command once it is reachable, or after `sink remove %1$s`"
+                .formatted(site));
+      }
+    }
+  }
+
+  /** Of several epochs with the selected number, only the first cannot follow a lost one. */
+  private static boolean followsIncident(
+      SiteMetadata document, EpochRecord record, WriteSelection selection) {
+    if (selection.epoch() == WriteSelection.NO_EPOCH) {
+      return selection.lastIncidentEpoch() != Epochs.NONE
+          && record.epoch() > selection.lastIncidentEpoch();
+    }
+    return Epochs.getNumber(record.epoch()) > selection.epoch()
+        || document.epochs().listActiveEpochs().stream()
+            .anyMatch(
+                lost ->
+                    Epochs.getNumber(lost.epoch()) == selection.epoch()
+                        && lost.epoch() < record.epoch());
+  }
+
+  private CompletableFuture<Void> copySite(Transfer transfer, String site) {
+    return CompletableFuture.allOf(
+        context.getPartitions().stream()
+            .map(partition -> copyPages(transfer, site, new ReadRequest(partition, new byte[0])))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> copyPages(Transfer transfer, String site, ReadRequest request) {
+    int partition = request.partition;
+    return callSite(site, READ_PAGE, request, partition)
+        .thenCompose(
+            page -> {
+              if (page.isEmpty()) {
+                transfer.silentSites.add(site);
+              }
+              if (page.isEmpty() || page.get().rows().isEmpty()) {
+                return CompletableFuture.allOf();
+              }
+              var next = new ReadRequest(partition, page.get().rows().getLast().hash());
+              return addPage(transfer.source, new AddRequest(partition, page.get()))
+                  .thenCompose(_ -> copyPages(transfer, site, next));
+            });
+  }
+
+  private CompletableFuture<Boolean> addPage(String source, AddRequest request) {
+    return callSite(source, ADD_PAGE, request, request.partition)
+        .thenApply(
+            reply ->
+                reply.orElseThrow(
+                    () ->
+                        new OperationException(
+                            UNAVAILABLE, "the source %s does not answer".formatted(source))));
+  }
+
+  private <A, R> CompletableFuture<Optional<R>> callSite(
+      String site, Procedure<A, R> procedure, A request, int partition) {
+    return site.equals(context.getSiteName())
+        ? callLeader(procedure, request, partition).thenApply(Optional::of)
+        : context.remoteCalls().callSite(site, procedure, request, TIMEOUT);
+  }
+
+  private <A, R> CompletableFuture<R> callLeader(
+      Procedure<A, R> procedure, A request, int partition) {
+    return context
+        .calls()
+        .callLeaders(procedure, request, List.of(partition), TIMEOUT)
+        .thenApply(results -> results.requireAll().getFirst());
+  }
+}
