@@ -162,9 +162,7 @@ final class OutboundSession {
   }
 
   double getRepairedFraction() {
-    return phase instanceof Streaming streaming
-        ? streaming.stream.getGaps().getRepairedFraction()
-        : 0;
+    return phase instanceof Streaming ? sink.getRepairProgress().computeSentFraction() : 0;
   }
 
   void closeSession() {
@@ -314,6 +312,7 @@ final class OutboundSession {
     long startOffset = window.sendMessage(new SourceMessage.Start(received.nonce(), runId, start));
     var stream = new StreamSender(context, window, sink.getRecord(), start, received);
     stream.getGaps().preferGroups(context.state().synchronous.usedGroups());
+    sink.getRepairProgress().beginSession(stream.getGaps(), received.position());
     phase =
         new Streaming(
             stream, new Fullsync(context, window, stream, sink.getRequests()), startOffset);

@@ -24,6 +24,7 @@ import io.headwater.replication.state.SiteDirective;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.Watermark;
+import io.headwater.replication.stream.RepairProgress;
 import io.headwater.replication.stream.StreamSender;
 import io.headwater.replication.synchronous.PendingWrites;
 import io.headwater.replication.takeover.LossWindows;
@@ -86,6 +87,7 @@ final class SinkTracker {
   private final SiteLink link;
   private final FullsyncRequests requests;
   private final SessionContinuity continuity;
+  private final RepairProgress repairProgress = new RepairProgress();
   private final LostWriteReceiver lostWriteReceiver;
   private final SinkLag lag;
   private final PendingWriteCounter pendingWriteCounter;
@@ -140,6 +142,10 @@ final class SinkTracker {
 
   SinkLag getLag() {
     return lag;
+  }
+
+  RepairProgress getRepairProgress() {
+    return repairProgress;
   }
 
   SinkBacklog getBacklog() {

@@ -43,17 +43,8 @@ class CatchUpProgressTest {
       deployment.configs.getNodeNames("b").forEach(deployment::wipeNode);
     }
     healSlowLink(deployment, 125_000);
-    deployment.waitForStatus("a-1", status -> getProgress(status).state() == State.FULLSYNC);
 
-    List<Sample> samples = new ArrayList<>();
-    do {
-      deployment.simulator.runFor(Duration.ofSeconds(1));
-      samples.add(
-          new Sample(
-              deployment.simulator.getNanoTime(),
-              getProgress(deployment.getStatus("a-2")),
-              getProgress(deployment.getStatus("b-2"))));
-    } while (samples.getLast().source.state() != State.STREAMING && samples.size() < 300);
+    List<Sample> samples = sampleFullsync(deployment);
 
     assertThat(samples).hasSizeBetween(50, 299);
     long endNanos = samples.getLast().nanoTime;
@@ -66,6 +57,33 @@ class CatchUpProgressTest {
             .as("%s, %.0f s before the end", progress, remainingSeconds)
             .isCloseTo(1 - remainingSeconds / totalSeconds, within(0.15))
             .isLessThan(1);
+        assertThat(progress.diagnosis().catchUpSeconds())
+            .as("%s, %.0f s before the end", progress, remainingSeconds)
+            .isCloseTo(remainingSeconds, within(5 + 0.3 * remainingSeconds));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 8000, 1000", "3, 60000, 130"})
+  void remainingTimeFollowsTheTransferAfterASecondCut(
+      int partitionCount, int keyCount, int valueBytes) {
+    CoreDeployment deployment = startSites(partitionCount, SMALL_QUEUE);
+    deployment.cutSite("a");
+    writeRandomValues(deployment, "key", keyCount, valueBytes);
+    healSlowLink(deployment, 125_000);
+    deployment.simulator.runFor(Duration.ofSeconds(30));
+    deployment.cutSite("a");
+    writeRandomValues(deployment, "later", keyCount / 4, valueBytes);
+    healSlowLink(deployment, 125_000);
+
+    List<Sample> samples = sampleFullsync(deployment);
+
+    assertThat(samples).hasSizeBetween(40, 299);
+    // The first 10 s include the start of the sessions.
+    for (Sample sample : samples.subList(10, samples.size() - 5)) {
+      double remainingSeconds = (samples.getLast().nanoTime - sample.nanoTime) / 1e9;
+      for (Progress progress : List.of(sample.source, sample.sink)) {
         assertThat(progress.diagnosis().catchUpSeconds())
             .as("%s, %.0f s before the end", progress, remainingSeconds)
             .isCloseTo(remainingSeconds, within(5 + 0.3 * remainingSeconds));
@@ -141,6 +159,21 @@ class CatchUpProgressTest {
       assertThat(progress.state()).isEqualTo(State.FULLSYNC);
       assertThat(progress.fullsyncProgress()).isStrictlyBetween(0.95, 1.0);
     }
+  }
+
+  /** Returns one sample per second, from the start of a fullsync until its end. */
+  private static List<Sample> sampleFullsync(CoreDeployment deployment) {
+    deployment.waitForStatus("a-1", status -> getProgress(status).state() == State.FULLSYNC);
+    List<Sample> samples = new ArrayList<>();
+    do {
+      deployment.simulator.runFor(Duration.ofSeconds(1));
+      samples.add(
+          new Sample(
+              deployment.simulator.getNanoTime(),
+              getProgress(deployment.getStatus("a-2")),
+              getProgress(deployment.getStatus("b-2"))));
+    } while (samples.getLast().source.state() != State.STREAMING && samples.size() < 300);
+    return samples;
   }
 
   private static CoreDeployment startSites(int partitionCount, String replicationSettings) {

@@ -201,7 +201,11 @@ final class LagForecaster {
             ? extrapolateToZero(
                 (double) start.replayWriteCount, (double) current.replayWriteCount, seconds)
             : 0;
-    double estimate = Math.max(repairSeconds, replaySeconds);
+    // Each repaired partition adds its pending writes, so the backlog can grow during a fullsync.
+    double estimate =
+        current.gapFraction > 0 && !Double.isFinite(replaySeconds)
+            ? repairSeconds
+            : Math.max(repairSeconds, replaySeconds);
     return Double.isFinite(estimate) ? roundFigure(estimate) : null;
   }
 

@@ -56,8 +56,8 @@ public record ReplicationStatus(
    * @param completeThroughMillis every write acknowledged before this time is in the sink; 0 if
    *     unknown
    * @param lagMillis the age of {@code completeThroughMillis}, never understated
-   * @param repairedFraction the share of the key space without a gap, from 0 to 1; a source also
-   *     counts the part whose repairs it has sent
+   * @param repairedFraction the share of the key space without a gap, from 0 to 1; at a source, the
+   *     share of the missed changes whose repairs it has sent
    * @param delayedState if only silence makes {@code state} {@code DISCONNECTED}, the state that
    *     holds if a full link delays the packets; otherwise null
    */

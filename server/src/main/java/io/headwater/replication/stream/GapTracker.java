@@ -94,18 +94,15 @@ public final class GapTracker {
     return coverage;
   }
 
-  /**
-   * Returns the share of the leaves that have no gap or whose repairs have been sent. It is below 1
-   * while there is a gap.
-   */
-  public double getRepairedFraction() {
-    int sentLeafCount =
-        Arrays.stream(activeRanges)
-            .filter(range -> range != null && isActive(range))
-            .distinct()
-            .mapToInt(range -> range.sentLeafCount)
-            .sum();
-    return coverage.getCurrentFraction() + (double) sentLeafCount / Key.LEAF_COUNT;
+  /** Returns the share of the leaves of {@code slotGroup} that its active range has sent. */
+  double getSentFraction(int slotGroup) {
+    ActiveRange range = activeRanges[slotGroup];
+    if (range == null || !isActive(range)) {
+      return 0;
+    }
+    LeafRange leaves = LeafRange.getSlotGroupLeaves(slotGroup);
+    int sentLeafCount = range.leaves.start() + range.sentLeafCount - leaves.start();
+    return Math.clamp((double) sentLeafCount / leaves.getLeafCount(), 0, 1);
   }
 
   /** Returns the position after which the stream has passed every change. */

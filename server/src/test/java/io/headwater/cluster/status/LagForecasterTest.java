@@ -38,6 +38,14 @@ class LagForecasterTest {
   }
 
   @Test
+  void extrapolatesFullsyncWhileRepairedPartitionsAddPendingWrites() {
+    streamedPerSecond = writesPerSecond;
+    observeSeconds(1, State.FULLSYNC, new Backlog(0.9, 0, false));
+    assertThat(observeSeconds(10, State.FULLSYNC, new Backlog(0.8, 500, true)).catchUpSeconds())
+        .isEqualTo(80.0);
+  }
+
+  @Test
   void extrapolatesFullsyncAtBothEnds() {
     streamedPerSecond = writesPerSecond;
     observeSeconds(1, State.FULLSYNC, new Backlog(0.9, 0, false));
