@@ -8,4 +8,5 @@
 - **Fix.** The earlier release stored nothing about such writes, so their keys look like unchanged ones. A plain `apply` now keeps every group from before the upgrade, says why, and exits with 1.
   `--epoch` or `--key` applies them with the usual check, which still protects keys that have really changed, and warns. The takeover's age comes from the epochs of all sites, because a site that is upgraded in a cut has not seen it.
 - **Tests.** `PreUpgradeApplyTest` and `InterruptedFixtureTest`. With real processes of 0.1.0, a plain `apply` undid an `SADD` before the fix.
-- **Cost.** The case of bug 74 needs `--epoch` now. So do incidents of 0.3.0, whose data may have come from 0.2.0.
+- **Cost.** Incidents of 0.3.0 need `--epoch` too, because their data may have come from 0.2.0.
+- **Open.** A site that is upgraded from 0.1.0 during its rejoin, as in bug 74, lists the writes under the new epoch. A plain `apply` still repeats those, without the warning.
