@@ -1,5 +1,7 @@
 # Leader placement that cannot overload a node
 
+[Predicted utilization](leader-utilization.md) has since replaced the bound and the weights for saturated CPUs.
+
 ## Problem
 
 On [15 machines](../measurements/where-the-time-goes.md), two of five source nodes led nothing for up to 30 minutes, and one sink node ended with all 32 leaders.
