@@ -175,6 +175,7 @@ final class RecoveryRunbook {
     } else if (isDue(source, sink, report.waiting())) {
       String cause = report.waiting().cause();
       switch (report.waiting().requiredCommand()) {
+        case SINK_ADD -> throw new AssertionError("a source reports a sink's own cause: " + cause);
         case SINK_ADD_FORCE -> {
           requireCause(hasMembershipChange() || history.mayDiverge(), "sink add --force", cause);
           var _ = operator.awaitResult(operator.addSink(source, sink, /* force= */ true));
