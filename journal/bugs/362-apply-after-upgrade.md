@@ -9,4 +9,5 @@
   `--epoch` or `--key` applies them with the usual check, which still protects keys that have really changed, and warns. The takeover's age comes from the epochs of all sites, because a site that is upgraded in a cut has not seen it.
 - **Tests.** `PreUpgradeApplyTest` and `InterruptedFixtureTest`. With real processes of 0.1.0, a plain `apply` undid an `SADD` before the fix.
 - **Cost.** Incidents of 0.3.0 need `--epoch` too, because their data may have come from 0.2.0.
-- **Open.** A site that is upgraded from 0.1.0 during its rejoin, as in bug 74, lists the writes under the new epoch. A plain `apply` still repeats those, without the warning.
+- **During a rejoin.** A site that is upgraded from 0.1.0 during its rejoin, as in bug 74, lists the writes under the new epoch, so its migration counts that epoch as before the upgrade (`EarlierStateTest`).
+  A rule in `apply` was tried first. It also refused the writes of a later failover and return. A site that 0.2.0 to 0.4.0 has migrated in that state is not covered.

@@ -83,6 +83,10 @@ final class EarlierState {
         source && adoptingExclusively
             ? partition.withRole(PartitionRole.SOURCE, partition.position())
             : partition;
+    if (formatVersion == 1 && converted.role() == PartitionRole.REJOINING) {
+      // The rest of this rejoin lists its lost writes under the current epoch.
+      state.incidents.upgradeEpoch = state.epoch + 1;
+    }
     convertGroups(converted);
     return converted;
   }

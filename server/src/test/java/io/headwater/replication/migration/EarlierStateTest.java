@@ -97,6 +97,20 @@ class EarlierStateTest {
     assertThat(state.isDivergent(5, new Version(2, 110))).isFalse();
   }
 
+  /** Only release 0.1.0 makes a rejoining source list its lost writes under the new epoch. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.1.0.rejoiningSource, REJOINING, true",
+    "0.2.0.rejoiningSource, REJOINING, false",
+    "0.1.0.sinkWithGap, SINK, false"
+  })
+  void countsTheCurrentEpochAsBeforeTheUpgradeOnlyAfterAnInterruptedRejoin(
+      String name, PartitionRole role, boolean expected) throws IOException {
+    ReplicationState state = migrateState(name, role, new Version(2, 130)).state();
+
+    assertThat(state.epoch < state.incidents.upgradeEpoch).isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({"0.1.0, 100, false", "0.2.0, 107, true", "0.3.0, 100, false", "0.3.0, 107, true"})
   void restoredSourceThatAwaitedItsSinksIsALearnerAtItsBackup(
