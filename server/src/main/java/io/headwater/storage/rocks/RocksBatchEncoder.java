@@ -2,62 +2,72 @@ package io.headwater.storage.rocks;
 
 import static io.headwater.binary.ByteWriter.getSizedLength;
 
-import io.headwater.binary.ByteWriter;
 import io.headwater.storage.Family;
 import io.headwater.storage.Mutation;
 import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /**
- * Serializes mutations as a RocksDB {@code WriteBatch}, so that a batch crosses JNI once instead of
- * once per mutation. This is RocksDB's log format (db/write_batch.cc), which it keeps stable.
- *
- * <pre>
- * 8 bytes  sequence number, which RocksDB assigns
- * 4 bytes  mutation count, little-endian
- * each     tag | varint column family id | sized key | sized value or end key, if any
- * </pre>
+ * Turns mutations into a RocksDB {@link WriteBatch}, row by row. RocksJava would copy a serialized
+ * batch three times, each into newly mapped memory (journal/decisions/store-cost.md).
  */
 final class RocksBatchEncoder {
-  private static final int DELETE_TAG = 0x4;
-  private static final int PUT_TAG = 0x5;
-  private static final int DELETE_RANGE_TAG = 0xE;
   private static final int HEADER_BYTES = 12;
 
-  private RocksBatchEncoder() {}
+  /** The type and the column family of a row in a batch. */
+  private static final int TAG_BYTES = 2;
 
-  /** RocksDB numbers column families in the order of their creation, that of {@link Family}. */
-  @SuppressWarnings("EnumOrdinal")
-  static byte[] encodeBatch(List<Mutation> plainMutations) {
-    List<Mutation> mutations = plainMutations.stream().map(RocksBatchEncoder::encodeValue).toList();
-    int length = HEADER_BYTES;
-    for (Mutation mutation : mutations) {
-      length +=
-          2
-              + switch (mutation) {
-                case Mutation.Put put -> getSizedLength(put.key()) + getSizedLength(put.value());
-                case Mutation.Delete delete -> getSizedLength(delete.key());
-                case Mutation.DeleteRange range ->
-                    getSizedLength(range.startKey()) + getSizedLength(range.endKey());
-              };
+  private final List<Mutation> mutations;
+  private final int byteCount;
+
+  /** Compresses the values, which takes most of the time and needs no database. */
+  RocksBatchEncoder(List<Mutation> plainMutations) {
+    mutations = plainMutations.stream().map(RocksBatchEncoder::encodeValue).toList();
+    byteCount = HEADER_BYTES + mutations.stream().mapToInt(RocksBatchEncoder::countBytes).sum();
+  }
+
+  int getByteCount() {
+    return byteCount;
+  }
+
+  /**
+   * Returns a batch that the caller must close. It holds only the identifiers of the families of
+   * {@code database}, so any other database accepts it too.
+   */
+  WriteBatch createBatch(RocksDatabase database) {
+    var batch = new WriteBatch(byteCount);
+    try {
+      return database.callDatabase(() -> addMutations(database, batch));
+    } catch (RuntimeException exception) {
+      batch.close();
+      throw exception;
     }
-    ByteWriter writer = new ByteWriter(length);
-    writer.writeLong(0).writeInt(Integer.reverseBytes(mutations.size()));
+  }
+
+  private WriteBatch addMutations(RocksDatabase database, WriteBatch batch)
+      throws RocksDBException {
     for (Mutation mutation : mutations) {
-      int familyId = mutation.family().ordinal();
+      ColumnFamilyHandle family = database.getHandle(mutation.family());
       switch (mutation) {
-        case Mutation.Put put -> {
-          writer.writeByte(PUT_TAG).writeByte(familyId);
-          writer.writeSizedBytes(put.key()).writeSizedBytes(put.value());
-        }
-        case Mutation.Delete delete ->
-            writer.writeByte(DELETE_TAG).writeByte(familyId).writeSizedBytes(delete.key());
-        case Mutation.DeleteRange range -> {
-          writer.writeByte(DELETE_RANGE_TAG).writeByte(familyId);
-          writer.writeSizedBytes(range.startKey()).writeSizedBytes(range.endKey());
-        }
+        case Mutation.Put put -> batch.put(family, put.key(), put.value());
+        case Mutation.Delete delete -> batch.delete(family, delete.key());
+        case Mutation.DeleteRange range ->
+            batch.deleteRange(family, range.startKey(), range.endKey());
       }
     }
-    return writer.getBuffer();
+    return batch;
+  }
+
+  private static int countBytes(Mutation mutation) {
+    return TAG_BYTES
+        + switch (mutation) {
+          case Mutation.Put put -> getSizedLength(put.key()) + getSizedLength(put.value());
+          case Mutation.Delete delete -> getSizedLength(delete.key());
+          case Mutation.DeleteRange range ->
+              getSizedLength(range.startKey()) + getSizedLength(range.endKey());
+        };
   }
 
   private static Mutation encodeValue(Mutation mutation) {

@@ -186,13 +186,8 @@ final class RocksEngine implements Engine {
 
   @Override
   public void writeBatch(List<Mutation> mutations) {
-    RocksRedoLog.Batch batch = RocksRedoLog.encodeBatch(mutations);
-    try {
-      provider.retryWrite(() -> provider.hasWriteMemory() && tryWrite(batch));
-    } catch (RuntimeException exception) {
-      batch.nativeBatch().close();
-      throw exception;
-    }
+    RocksRedoLog.PreparedBatch batch = RocksRedoLog.prepareBatch(mutations);
+    provider.retryWrite(() -> provider.hasWriteMemory() && tryWrite(batch));
     provider.limitDirtyBytes();
   }
 
@@ -303,7 +298,7 @@ final class RocksEngine implements Engine {
 
   private void writeDatabase(Path target, List<Mutation> mutations) {
     try (RocksDatabase created = provider.openDatabase(target, RocksOptions.Mode.NO_COMPACTION);
-        WriteBatch batch = RocksRedoLog.encodeBatch(mutations).nativeBatch()) {
+        WriteBatch batch = RocksRedoLog.encodeBatch(mutations, created)) {
       if (!created.tryWrite(batch)) {
         throw new IllegalStateException("the new database in %s refused a write".formatted(target));
       }
@@ -476,7 +471,7 @@ final class RocksEngine implements Engine {
     lastImportTask.join();
   }
 
-  private synchronized boolean tryWrite(RocksRedoLog.Batch batch) {
+  private synchronized boolean tryWrite(RocksRedoLog.PreparedBatch batch) {
     if (closed) {
       throw new RocksDatabase.ClosedException(directory.getPath());
     }
@@ -497,14 +492,13 @@ final class RocksEngine implements Engine {
         directory.deleteImportFiles();
         importAbandoned = false;
       }
-      if (!current.tryWrite(batch.nativeBatch())) {
+      if (!redoLog.tryWrite(batch, current)) {
         return false;
       }
     } catch (UncheckedIOException | DamagedDataException exception) {
       recordFailure(exception);
       return false;
     }
-    redoLog.addBatch(batch);
     if (!flushScheduled) {
       dirtyBytes += batch.byteCount();
       provider.addDirtyBytes(batch.byteCount());

@@ -176,7 +176,7 @@ final class RocksFormat2Migration {
       rowBytes += row.key().length + row.value().length;
       if (rowBytes >= STATE_BATCH_BYTES) {
         // Without the format row, successive files barely overlap, so compactions only move them.
-        writeBatch(new WriteBatch(RocksBatchEncoder.encodeBatch(rows)));
+        writeBatch(new RocksBatchEncoder(rows).createBatch(target));
         if (++batchCount % STATE_BATCHES_PER_FLUSH == 0) {
           target.flushMemtables();
         }
@@ -184,7 +184,7 @@ final class RocksFormat2Migration {
     }
 
     void finishWrites() {
-      writeBatch(RocksRedoLog.encodeBatch(rows).nativeBatch());
+      writeBatch(RocksRedoLog.encodeBatch(rows, target));
       target.flushMemtables();
     }
 

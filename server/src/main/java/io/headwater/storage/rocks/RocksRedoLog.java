@@ -30,6 +30,9 @@ final class RocksRedoLog {
   /** No row of this release needs a higher {@code cluster_version}. */
   private static final int CLUSTER_VERSION = 1;
 
+  /** A batch that has no native memory yet. */
+  record PreparedBatch(byte[] formatRow, RocksBatchEncoder encoder, long byteCount) {}
+
   /** An encoded batch. */
   record Batch(byte[] formatRow, WriteBatch nativeBatch, long byteCount) {}
 
@@ -44,7 +47,12 @@ final class RocksRedoLog {
     this.nodeByteCount = nodeByteCount;
   }
 
-  static Batch encodeBatch(List<Mutation> mutations) {
+  /** Returns a batch for {@code database} with the format row. The caller must close it. */
+  static WriteBatch encodeBatch(List<Mutation> mutations, RocksDatabase database) {
+    return prepareBatch(mutations).encoder.createBatch(database);
+  }
+
+  static PreparedBatch prepareBatch(List<Mutation> mutations) {
     byte[] formatRow =
         new ByteWriter(2 + Long.BYTES)
             .writeByte(RowKeys.FORMAT_VERSION)
@@ -54,11 +62,11 @@ final class RocksRedoLog {
     List<Mutation> allMutations = new ArrayList<>(mutations.size() + 1);
     allMutations.addAll(mutations);
     allMutations.add(new Mutation.Put(Family.STATE, FORMAT_KEY, formatRow));
-    byte[] encoded = RocksBatchEncoder.encodeBatch(allMutations);
-    return new Batch(
+    var encoder = new RocksBatchEncoder(allMutations);
+    return new PreparedBatch(
         formatRow,
-        new WriteBatch(encoded),
-        encoded.length + (long) MUTATION_OVERHEAD_BYTES * allMutations.size());
+        encoder,
+        encoder.getByteCount() + (long) MUTATION_OVERHEAD_BYTES * allMutations.size());
   }
 
   /** Throws {@link MalformedDataException} if the version of {@code database} is unknown. */
@@ -81,10 +89,22 @@ final class RocksRedoLog {
     }
   }
 
-  /** Takes ownership of {@code batch}. */
-  void addBatch(Batch batch) {
-    batches.add(batch);
-    nodeByteCount.addAndGet(batch.byteCount);
+  /** Like {@link RocksDatabase#tryWrite}, and keeps {@code batch} if it was written. */
+  boolean tryWrite(PreparedBatch batch, RocksDatabase database) {
+    WriteBatch nativeBatch = batch.encoder.createBatch(database);
+    boolean written = false;
+    try {
+      written = database.tryWrite(nativeBatch);
+    } finally {
+      if (!written) {
+        nativeBatch.close();
+      }
+    }
+    if (written) {
+      batches.add(new Batch(batch.formatRow, nativeBatch, batch.byteCount));
+      nodeByteCount.addAndGet(batch.byteCount);
+    }
+    return written;
   }
 
   int getBatchCount() {

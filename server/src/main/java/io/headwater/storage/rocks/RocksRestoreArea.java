@@ -84,7 +84,7 @@ final class RocksRestoreArea implements RestoreArea {
       throws IOException {
     RocksFiles.linkDatabase(getCopyDirectory(copyId), target);
     try (RocksDatabase copy = provider.openDatabase(target, RocksOptions.Mode.NO_COMPACTION);
-        WriteBatch batch = RocksRedoLog.encodeBatch(editor.apply(copy)).nativeBatch()) {
+        WriteBatch batch = RocksRedoLog.encodeBatch(editor.apply(copy), copy)) {
       // RocksDB stalls writes for a compaction backlog only if compactions are enabled.
       if (!copy.tryWrite(batch)) {
         throw new IOException("the database in %s stalled its first write".formatted(target));

@@ -52,7 +52,7 @@ final class TableFileWriter implements AutoCloseable {
     if (firstKey[0] != lastGroup) {
       // RocksDB ingests a file above every file that overlaps it.
       var deletion = new Mutation.Delete(family, firstKey);
-      try (var batch = new WriteBatch(RocksBatchEncoder.encodeBatch(List.of(deletion)))) {
+      try (WriteBatch batch = new RocksBatchEncoder(List.of(deletion)).createBatch(target)) {
         while (!target.tryWrite(batch)) {
           target.flushMemtables();
         }
