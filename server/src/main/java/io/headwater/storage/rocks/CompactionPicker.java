@@ -247,14 +247,17 @@ final class CompactionPicker {
     return newerBytes > policy.getSpaceRatio(scope.firstGroup()) * runSizes[runSizes.length - 1];
   }
 
-  /** Returns the number of newest runs whose merge writes the fewest bytes per eliminated run. */
+  /**
+   * Returns the number of newest runs whose merge writes the fewest bytes per later run that it
+   * makes room for. Eliminating n runs admits about n * n / 2 before its output is rewritten.
+   */
   private static int findCheapestMerge(long[] runSizes, int maxRunCount) {
     int bestRunCount = 0;
     double bestCost = Double.POSITIVE_INFINITY;
     long byteCount = runSizes[0];
     for (int runCount = 2; runCount <= maxRunCount; runCount++) {
       byteCount += runSizes[runCount - 1];
-      double cost = (double) byteCount / (runCount - 1);
+      double cost = (double) byteCount / ((runCount - 1) * (runCount - 1));
       if (cost <= bestCost) {
         bestCost = cost;
         bestRunCount = runCount;

@@ -111,6 +111,24 @@ class CompactionPickerTest {
   }
 
   @Test
+  void level0DoesNotRewriteItsNewestRunForEachFlush() {
+    int flushRowCount = 20;
+    int flushCount = 250;
+    compactor = new FamilyCompactor(new CompactionPolicy(12, 6, 100_000L * ROW_BYTES, 0.5, 1));
+    var random = new Random(1);
+    model.flushRows(writeRows(random, 20_000, GROUP_COUNT, 100_000, 0));
+    long initialBytes = model.getWrittenBytes();
+
+    for (int flush = 0; flush < flushCount; flush++) {
+      model.flushRows(writeRows(random, flushRowCount, GROUP_COUNT, 100_000, 0));
+      runAllJobs();
+    }
+
+    assertThat(model.getWrittenBytes() - initialBytes)
+        .isLessThan(3L * flushCount * flushRowCount * ROW_BYTES);
+  }
+
+  @Test
   void aSmallFamilyStaysInLevel0HoweverOftenItIsRewritten() {
     compactor = new FamilyCompactor(new CompactionPolicy(16, 6, 1000L * ROW_BYTES, 0.5, 1));
     var random = new Random(1);
