@@ -175,7 +175,7 @@ final class KeyRows {
         (key, write) -> {
           if (write.next() != null && write.record() != null && write.patch() != null) {
             getShard(key)
-                .updateRecord(cacheOwner, key, write.next(), write.record(), write.patch());
+                .updateRecord(cacheOwner, key, write.next(), write.record(), write.patch(), write.baseFrame());
           }
         });
   }

@@ -79,7 +79,7 @@ class CompressedEntriesTest {
 
     shard.invalidateEntry(OWNER, key);
     shard.updateRecord(
-        OWNER, key, original.state.metadata(), original.state.record(), original.patch);
+        OWNER, key, original.state.metadata(), original.state.record(), original.patch, null);
 
     assertThat(shard.containsState(OWNER, key)).isTrue();
     assertThat(shard.getRecord(OWNER, key)).isNull();
@@ -170,7 +170,7 @@ class CompressedEntriesTest {
             key, previous.state.metadata(), next, delta, _ -> previous.patch, _ -> false);
     store.put(key, new Stored(next, write.patch()));
     if (shard.invalidateEntry(OWNER, key)) {
-      shard.updateRecord(OWNER, key, next.metadata(), record, write.patch());
+      shard.updateRecord(OWNER, key, next.metadata(), record, write.patch(), write.baseFrame());
     }
   }
 
