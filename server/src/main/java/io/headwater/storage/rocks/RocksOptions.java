@@ -211,6 +211,8 @@ final class RocksOptions implements AutoCloseable {
             .setRateLimiter(addResource(writeRate.getLimiter()))
             // Without it a whole file is written back at once, ahead of the Raft log's syncs.
             .setBytesPerSync(1 << 20)
+            // Each new file grows a buffer to this size, and the allocator would map a larger one.
+            .setWritableFileMaxBufferSize(128 << 10)
             // A client's read can queue behind this much: 2 ms of a disk with 250 MB/s.
             .setCompactionReadaheadSize(512 << 10)
             .setMaxBackgroundFlushes(1)
