@@ -25,4 +25,4 @@ From then on the queue's rows are trimmed in the write buffer and never reach th
 ## Not done
 
 A queue that will not be replayed could be dropped long before the bound, which would halve the disk writes of the whole cut. But the share of rewrites can still fall, and `status` would
-report an overflow that no bound has caused.
+report an overflow that no bound has caused. [It was done later](unread-queue.md), with a margin and without counting an overflow.

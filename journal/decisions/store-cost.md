@@ -66,6 +66,31 @@ The 1/512 model of a node with 250 million keys, after 1.5 million writes of `se
 | Before | 402 + 575 + 738 | 31 | 64 MB/s; 1.2 cores | 218 |
 | Now | 475 + 440 + 437 | 19 | 51 MB/s; 0.7 cores | 63 |
 
+### Copies and merges
+
+The same model with `-DstorageMiB=1600`, which is what a node of 3 GiB leaves to storage. Each row is a simultaneous pair, and cells are means of three to five rounds, per write.
+
+| Change | Before | After |
+|---|---|---|
+| The write batch is filled row by row. RocksJava copied a serialized one three times, and below 4 GiB each copy is newly mapped memory. | Background µs outside flushes and compactions: 15.5 | 13.6 |
+| The same in a loop of `writeBatch`, µs per row of 500 bytes; of 60. Three alternating runs. | 3.3 to 3.6; 1.0 to 1.1 | 2.3 to 2.5; 0.9 to 1.3 |
+| [Wider merges](tiered-compaction.md#wider-merges) | `METADATA` and `RECORDS`: 1,714 bytes, 8.7 µs | 1,395 bytes, 7.0 µs |
+| A table file's buffer stays at 128 KiB, instead of growing to 1 MiB | Flushes and compactions: 11.7 µs | 10.1 µs; the foreground differed by 4% too |
+
+**Smaller patches were rejected.** A write stores its key's whole patch, about 430 bytes, in the log and 2.7 times in the tables. The limit of a collection's page, `sqrt(k × record × increment)`, minimizes that for any key:
+
+| Limit of a patch | Bases rewritten, % of writes | Patches and bases in the log | Tables | Background µs | Link bytes without a snapshot: `sessions`; `uniform` |
+|---|--:|--:|--:|--:|---|
+| **A quarter of the record** | 2.5 | 510 | 2,012 | 28.9 | 25.2; 46.7 |
+| k = 2 | 5.9 | 413 | 1,648 | 26.0 | 26.0; 49.5 |
+| k = 1 | 8.4 | 435 | 1,727 | 26.5 | not measured |
+
+That would save a node about 0.1 cores and 17 MB/s. But a base that is rewritten during a cut [cannot serve a repair](repair-bases.md#sending-the-sinks-patch), and the link is the scarcer resource.
+The last column is from `CatchUpScenario nodes=1 partitions=2 queue=128KiB memory=1GiB`, per missed write; with a snapshot there was no difference.
+
+**What stands in the way.** On the machines, a checkpoint takes 5.6 µs per write, and no part of it more than a sixth. Writing table files directly would skip the memtable and the redo log,
+but a checkpoint must change three column families atomically.
+
 ## What an uncached read costs
 
 With the files in the page cache, a uniform read fell from 71 to 48 to 54 µs. On the machines, the rest divides as follows, in percent of a node's samples.

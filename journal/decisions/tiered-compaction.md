@@ -9,7 +9,7 @@ every file that is written meanwhile, so a bulk load's peak disk use rose from 9
 
 | Rule | When | Job |
 |---|---|---|
-| Merge in level 0 | 12 files; 10 for `METADATA` | The newest files, as many as write the fewest bytes per eliminated run |
+| Merge in level 0 | 12 files; 10 for `METADATA` | The newest files, as many as write the fewest bytes per square of the eliminated runs |
 | Move | Level 0 has 256 MiB; down to 64 MiB in a smaller family | Its oldest files, to the level above all others |
 | Merge in a slot group | 6 runs; 5 | As in level 0, to the level above the next older run |
 | Full merge of a slot group | The newer runs reach 30 to 70% of the oldest; 60 to 140%. The ratio is random per group and replica. | All its runs, to level 31 |
@@ -27,6 +27,21 @@ It uses one thread per eight cores up to a pressure of 0.5, and `max(2, cores / 
   without rewriting it. Without the reset, 44 of the 64 cases of `CompactionPickerTest` fail.
 - **Level 0 has merges of its own.** The design cut every 16 flushes into 64 files of under 1 MB. Now a file below level 0 starts at 1 to 4 MiB, and small families need no rules of their own.
 - **A small migrated family is ingested into level 0.** In the last level, its first mass deletion would have cut it into 64 files for good.
+
+### Wider merges
+
+At first a merge minimized its bytes per eliminated run. A trace of the jobs showed that a stack of similar runs then merges its two newest for every flush, each time with a larger file.
+But eliminating n runs makes room for about n²/2 flushes, and a wider merge drops more versions of a busy key. Cells are the bytes that merges write per flushed byte, and the mean runs, in a model of level 0 on sets of keys:
+
+| Exponent of n | `sessions`, small family | `sessions`, with moves | Zipf | Uniform | New keys only |
+|--:|---|---|---|---|---|
+| 1 | 1.16; 6.8 | 2.13; 8.3 | 1.78; 7.1 | 1.62; 5.7 | 3.77; 8.8 |
+| 1.5 | 0.86; 6.6 | 0.94; 7.3 | 1.52; 6.7 | 1.60; 5.5 | 3.13; 8.2 |
+| **2** | 0.73; 6.4 | 0.79; 6.7 | 1.42; 6.3 | 1.60; 5.5 | 2.77; 7.4 |
+| 3 | 0.70; 6.1 | 0.70; 6.0 | 1.46; 6.1 | 1.60; 5.5 | 2.74; 7.2 |
+
+With uniform writes at the target's depth, the real picker's write amplification fell from 6.22 to 6.04 for `RECORDS`, and from 4.49 to 4.46 for `METADATA`.
+Merging all runs but the oldest was tried on RocksDB: it tripled the bytes of `RECORDS`. The tables below have the exponent 1.
 
 ## What RocksDB guarantees
 

@@ -31,3 +31,16 @@ Cells are per write at the source, in the last 90 s of the cut. One run each on 
 | Dropped | 857 | 108 | 15.6 | 0.8 |
 
 The gain grows with the cut, since a deeper queue is rewritten more often. What else grows in a cut is small: per write, 3 bytes of the tombstone index and 27 of the index of recent changes reach the store, the latter in steady load too.
+
+## Storing the queue without compaction
+
+A backlog that will be replayed still costs its compactions. `ScaleModelBenchmark` with one partition of `copy-set` and a cut of 2.7 million writes, in a simultaneous pair:
+
+| `STATE`, per write | Bytes | µs |
+|---|--:|--:|
+| Steady load | 281 | 2.4 to 2.9 |
+| In the cut | 792 | 7.5 |
+| In the cut, with files that are cut between sections | 608 | 5.6 |
+
+With separate files, RocksDB moves the queue through the deeper levels without rewriting it. That was not kept: it saves 6% of the store's CPU time in such a cut and none in steady load, for up to seven more files per level in each of 256 partitions.
+A column family without compaction would write the queue once, but release 0.4.0 could not open the store.

@@ -32,7 +32,9 @@ record BufferedView(BufferedChanges changes, EngineView stored) implements Engin
       return stored.getBaseRecord(rowKey);
     }
     byte[] value = change.mergeValue(Family.RECORDS, rowKey, null);
-    return value == null ? null : new BaseRecord(value, change.compressedBase() ? change.baseRecord() : null);
+    return value == null
+        ? null
+        : new BaseRecord(value, change.compressedBase() ? change.baseRecord() : null);
   }
 
   @Override

@@ -175,7 +175,13 @@ final class KeyRows {
         (key, write) -> {
           if (write.next() != null && write.record() != null && write.patch() != null) {
             getShard(key)
-                .updateRecord(cacheOwner, key, write.next(), write.record(), write.patch(), write.baseFrame());
+                .updateRecord(
+                    cacheOwner,
+                    key,
+                    write.next(),
+                    write.record(),
+                    write.patch(),
+                    write.baseFrame());
           }
         });
   }

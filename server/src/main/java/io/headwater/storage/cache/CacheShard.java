@@ -150,9 +150,13 @@ public final class CacheShard {
 
   /** Like {@link #putRecord}, for the result of a write. */
   public void updateRecord(
-      int owner, Key key, KeyMetadata metadata, byte[] record, BasePatch patch, byte @Nullable [] baseFrame) {
-    storeRecord(
-        owner, key, metadata, record, patch, baseFrame, /* update= */ true, () -> true);
+      int owner,
+      Key key,
+      KeyMetadata metadata,
+      byte[] record,
+      BasePatch patch,
+      byte @Nullable [] baseFrame) {
+    storeRecord(owner, key, metadata, record, patch, baseFrame, /* update= */ true, () -> true);
   }
 
   /** Like {@link #putRecord}, but states that {@code key} has none. See {@link #isMissing}. */
