@@ -2,14 +2,15 @@ package io.headwater.runtime;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While an event loop polls, the pool holds the tasks of {@link Scheduler#executeInBatch} for
  * one batch per interval. One worker runs that batch, and another joins only if a scheduler has
  * waited for half an interval. Otherwise each scheduler with tasks gets a worker at once.
+ *
+ * <p>A task that waits in {@link #callBlocking} holds only its own scheduler. A spare thread
+ * replaces its worker (journal/decisions/cache-misses.md).
  *
  * <p>The tasks of {@link Scheduler#getPriorityView} need no worker. They wait only for the current
  * time slice of their own scheduler.
@@ -41,6 +45,11 @@ public final class WorkerPool implements PollListener, AutoCloseable {
    */
   private static final long MIN_ALIGNED_NANOS = 800_000;
 
+  /** Each blocked task may hold a batch of records on the heap. */
+  private static final int MAX_SPARE_WORKER_COUNT = 32;
+
+  private static final ThreadLocal<@Nullable Worker> CURRENT_WORKER = new ThreadLocal<>();
+
   /** In ascending order of urgency. A submission never lowers the state of its scheduler. */
   private enum State {
     IDLE,
@@ -50,10 +59,12 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     RUNNING
   }
 
+  private final String threadNamePrefix;
+  private final int maxRunningCount;
   private final Clock clock;
   private final Scheduler timer;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final List<Worker> workers = new ArrayList<>();
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ThreadScheduler priorityThread;
   private volatile long batchIntervalNanos;
   private volatile boolean stopped;
@@ -66,6 +77,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   /** A stack, so that the worker with the warmest caches runs next. */
   private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
 
+  private int blockedCount;
   private boolean polled;
   private boolean workerStarting;
   private long lastBatchNanos;
@@ -84,6 +96,8 @@ public final class WorkerPool implements PollListener, AutoCloseable {
       Clock clock,
       Scheduler timer,
       Consumer<Throwable> fatalErrorHandler) {
+    this.threadNamePrefix = threadNamePrefix;
+    maxRunningCount = workerCount;
     this.clock = clock;
     this.timer = timer;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -91,10 +105,35 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     lastBatchNanos = clock.getNanoTime();
     lastWakeupNanos = lastBatchNanos;
     for (int index = 0; index < workerCount; index++) {
-      workers.add(new Worker(threadNamePrefix + index));
+      startWorker();
     }
-    idleWorkers.addAll(workers);
-    workers.forEach(worker -> worker.thread.start());
+  }
+
+  /**
+   * Returns the result of {@code call}, which may wait for a disk. On a worker of any pool, other
+   * schedulers get another thread meanwhile. Calls may be nested.
+   */
+  public static <T extends @Nullable Object> T callBlocking(Supplier<T> call) {
+    Worker worker = CURRENT_WORKER.get();
+    if (worker == null || worker.blocked) {
+      return call.get();
+    }
+    worker.beginBlocking();
+    try {
+      return call.get();
+    } finally {
+      worker.endBlocking();
+    }
+  }
+
+  /** See {@link #callBlocking}. */
+  public static void runBlocking(Runnable action) {
+    var _ =
+        callBlocking(
+            () -> {
+              action.run();
+              return true;
+            });
   }
 
   /** Returns a new scheduler. Its tasks run one at a time, but not always on the same thread. */
@@ -147,7 +186,9 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   /** Waits for the running tasks to finish. No task may call it. */
   @Override
   public void close() {
-    stopped = true;
+    synchronized (this) {
+      stopped = true;
+    }
     workers.forEach(worker -> LockSupport.unpark(worker.thread));
     priorityThread.close();
     try {
@@ -157,6 +198,17 @@ public final class WorkerPool implements PollListener, AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private synchronized void startWorker() {
+    var worker = new Worker(threadNamePrefix + workers.size());
+    workers.add(worker);
+    idleWorkers.addLast(worker);
+    worker.thread.start();
+  }
+
+  private int getRunningCount() {
+    return workers.size() - idleWorkers.size() - blockedCount;
   }
 
   /** Stops the pool before the caller releases its lock, so no task sees a half-done change. */
@@ -225,7 +277,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
    */
   private @Nullable Worker takeNeededWorker(long nowNanos) {
     TaskQueue oldest = readyQueues.peek();
-    if (oldest == null || workerStarting || idleWorkers.isEmpty()) {
+    if (oldest == null || workerStarting || idleWorkers.isEmpty() || getRunningCount() >= maxRunningCount) {
       return null;
     }
     long joinDelayNanos = Math.max(MIN_JOIN_DELAY_NANOS, batchIntervalNanos / 2);
@@ -250,12 +302,35 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private final class Worker {
     final Thread thread;
     volatile boolean woken;
+    boolean blocked;
 
     Worker(String threadName) {
       thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runUntilStopped);
     }
 
+    void beginBlocking() {
+      Worker replacement;
+      synchronized (WorkerPool.this) {
+        blocked = true;
+        blockedCount++;
+        if (!stopped
+            && workers.size() < maxRunningCount + Math.min(blockedCount, MAX_SPARE_WORKER_COUNT)) {
+          startWorker();
+        }
+        replacement = readyQueues.isEmpty() ? null : takeNeededWorker(clock.getNanoTime());
+      }
+      wakeWorker(replacement);
+    }
+
+    void endBlocking() {
+      synchronized (WorkerPool.this) {
+        blocked = false;
+        blockedCount--;
+      }
+    }
+
     private void runUntilStopped() {
+      CURRENT_WORKER.set(this);
       try {
         while (!stopped) {
           if (woken) {
@@ -292,7 +367,11 @@ public final class WorkerPool implements PollListener, AutoCloseable {
             markReady(finished, nowNanos);
           }
         }
-        next = readyQueues.isEmpty() ? pollDeferredQueue(0, nowNanos) : readyQueues.remove();
+        if (getRunningCount() > maxRunningCount) {
+          next = null;
+        } else {
+          next = readyQueues.isEmpty() ? pollDeferredQueue(0, nowNanos) : readyQueues.remove();
+        }
         if (next == null || stopped) {
           idleWorkers.push(this);
           return null;

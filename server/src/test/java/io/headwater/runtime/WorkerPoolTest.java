@@ -88,6 +88,45 @@ class WorkerPoolTest {
     assertThat(waiting.getProgressToken()).isNotEqualTo(waitingToken);
   }
 
+  @Test
+  void blockingCallsHoldOnlyTheirOwnSchedulers() throws Exception {
+    var started = new CountDownLatch(10);
+    var finished = new CountDownLatch(10);
+    for (int index = 0; index < 10; index++) {
+      Scheduler blocked = pool.createScheduler();
+      blocked.execute(
+          () ->
+              WorkerPool.runBlocking(
+                  () -> {
+                    started.countDown();
+                    WorkerPool.runBlocking(unblocked::join);
+                  }));
+      blocked.execute(finished::countDown);
+    }
+    assertThat(started.await(20, SECONDS)).isTrue();
+
+    var otherTask = new CompletableFuture<Long>();
+    pool.createScheduler().execute(() -> otherTask.complete(finished.getCount()));
+
+    assertThat(otherTask.get(20, SECONDS)).isEqualTo(10);
+    unblocked.complete(true);
+    assertThat(finished.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  void spareWorkersRunNothingWithoutABlockingCall() throws Exception {
+    var returned = new CompletableFuture<Boolean>();
+    pool.createScheduler()
+        .execute(() -> returned.complete(WorkerPool.callBlocking(() -> true)));
+    assertThat(returned.get(20, SECONDS)).isTrue();
+    blockWorkers(3);
+
+    pool.createScheduler().execute(() -> {});
+    nowNanos.addAndGet(BATCH_INTERVAL.toNanos());
+
+    assertThat(pool.getQueueingDelay()).isEqualTo(BATCH_INTERVAL);
+  }
+
   /** Returns schedulers that each occupy a worker until {@link #unblocked} completes. */
   private List<Scheduler> blockWorkers(int count) throws InterruptedException {
     var started = new CountDownLatch(count);

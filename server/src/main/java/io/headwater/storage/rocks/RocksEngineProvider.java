@@ -2,6 +2,7 @@ package io.headwater.storage.rocks;
 
 import io.headwater.record.Slots;
 import io.headwater.runtime.DurableFiles;
+import io.headwater.runtime.WorkerPool;
 import io.headwater.storage.CheckpointScheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
@@ -285,7 +286,7 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   void stallWriter(long delayNanos) {
-    LockSupport.parkNanos(delayNanos);
+    WorkerPool.runBlocking(() -> LockSupport.parkNanos(delayNanos));
     stallNanos.add(delayNanos);
   }
 
