@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -67,6 +68,8 @@ public final class PartitionHarness {
     public final MemoryEngineProvider engine;
     public final Replica replica;
 
+    public Executor readExecutor;
+
     /** Null unless the replica leads. */
     public PartitionLeader leader;
 
@@ -87,12 +90,13 @@ public final class PartitionHarness {
               nodeId,
               process.createExecutor());
       engine.setWriteBufferBytes(WRITE_BUFFER_BYTES);
+      readExecutor = process.createExecutor();
       var context =
           new ReplicaContext(
               startRaftHost(nodeId, nodeIds),
               process.getClock(),
               simulator.splitRandom(),
-              process.createExecutor(),
+              task -> readExecutor.execute(task),
               process.createBackgroundExecutor(),
               new HeapBudget(64 << 20, 4 << 20),
               new LeaderPermits(),

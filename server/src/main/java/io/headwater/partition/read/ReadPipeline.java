@@ -26,12 +26,10 @@ import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.PartitionSnapshot;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.PartitionView;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -354,21 +352,15 @@ public final class ReadPipeline {
     return accessNumber % 2 == 0;
   }
 
-  /** Takes the elements of {@code operations}. None stays reachable after its {@code action}. */
+  /**
+   * Takes the elements of {@code operations}. Each is a task of its own, so none waits for the disk
+   * reads of another, or stays reachable after its {@code action}.
+   */
   private void runOnReadPool(List<Operation> operations, Consumer<Operation> action) {
-    if (!operations.isEmpty()) {
-      Queue<Operation> remaining = new ArrayDeque<>(operations);
-      operations.clear();
-      replica
-          .getContext()
-          .readExecutor()
-          .execute(
-              () -> {
-                while (!remaining.isEmpty()) {
-                  action.accept(remaining.remove());
-                }
-              });
+    for (Operation operation : operations) {
+      replica.getContext().readExecutor().execute(() -> action.accept(operation));
     }
+    operations.clear();
   }
 
   private void runOperation(Operation operation, Overlay overlay, Consumer<Operation> onExecuted) {
