@@ -5,6 +5,7 @@ import io.headwater.link.Packet;
 import io.headwater.link.Statement;
 import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.repair.UndoLog;
+import io.headwater.partition.write.Prefetcher;
 import io.headwater.record.Key;
 import io.headwater.replication.fullsync.FullsyncReceiver;
 import io.headwater.replication.lostwrites.LostCollections;
@@ -342,6 +343,11 @@ final class InboundPipeline {
       loadedOffset = prefetchedOffset;
     } else {
       var _ = prefetch.thenRun(() -> scope.executeTask(this::finishPrefetch));
+      context
+          .leader()
+          .getReplica()
+          .getScheduler()
+          .schedule(Prefetcher.TIMEOUT, () -> prefetch.complete(null));
     }
   }
 

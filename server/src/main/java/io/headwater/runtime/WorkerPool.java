@@ -277,7 +277,10 @@ public final class WorkerPool implements PollListener, AutoCloseable {
    */
   private @Nullable Worker takeNeededWorker(long nowNanos) {
     TaskQueue oldest = readyQueues.peek();
-    if (oldest == null || workerStarting || idleWorkers.isEmpty() || getRunningCount() >= maxRunningCount) {
+    if (oldest == null
+        || workerStarting
+        || idleWorkers.isEmpty()
+        || getRunningCount() >= maxRunningCount) {
       return null;
     }
     long joinDelayNanos = Math.max(MIN_JOIN_DELAY_NANOS, batchIntervalNanos / 2);

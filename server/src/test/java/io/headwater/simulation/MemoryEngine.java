@@ -102,6 +102,7 @@ public final class MemoryEngine implements Engine {
   private volatile boolean unreadable;
   private int openSnapshotCount;
   private boolean readingFromDevice;
+  private boolean prefetchesBlocked;
 
   /**
    * Creates an engine that holds {@code image}.
@@ -269,12 +270,20 @@ public final class MemoryEngine implements Engine {
     };
   }
 
+  /** Makes later calls of {@link #startReads} never complete. */
+  public void blockPrefetches() {
+    prefetchesBlocked = true;
+  }
+
   public void setReadingFromDevice(boolean reading) {
     readingFromDevice = reading;
   }
 
   @Override
   public CompletableFuture<Void> startReads(int count, IntConsumer read) {
+    if (prefetchesBlocked) {
+      return new CompletableFuture<>();
+    }
     return count == 0
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.runAsync(() -> runReads(count, read), flushExecutor);

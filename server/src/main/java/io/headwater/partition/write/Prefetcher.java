@@ -19,11 +19,8 @@ import java.util.function.Consumer;
  * (journal/decisions/cache-misses.md). Confined to the partition's scheduler.
  */
 public final class Prefetcher {
-  /**
-   * The oldest operation then reads by itself, so that a hung read shows as a stall of the
-   * partition's scheduler.
-   */
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  /** The partition's scheduler then reads by itself, so that a hung read shows as its stall. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private record SuspendedOperation(
       Operation operation, long slotGroups, CompletableFuture<Void> prefetch) {}
