@@ -9,5 +9,5 @@
 | Chains of callbacks discarded their future, and with it any exception. | They end in `Futures.endChain`, which logs exceptions of `java.lang` and `java.util`. It does not stop the node, because one request could then stop each leader in turn. | `FuturesTest` |
 | Without CRC-32C instructions, a script with a long string would end the node with `SIGILL`. | Such a processor keeps Lua's own hash function, with a warning. | `StringHashPatchTest` covers the detection. No such processor was available. |
 
-- **Not changed.** Storage throttling, checkpoints and reads of the expiry index still block a partition's worker. No check enforces `endChain`. The slow-node probes omit client loops that have their own thread.
+- **Not changed.** No check enforces `endChain`. The slow-node probes omit client loops that have their own thread.
 - **Cost.** Two field updates per batch of reads.

@@ -120,6 +120,8 @@ event loop still never waits for that lock.
 
 ## Prefetching
 
+[cache-misses.md](cache-misses.md) later replaced the rule for when to prefetch.
+
 A miss used to block its partition's thread for two device reads. Now a leader loads the keys of arriving commands and packets on
 other threads, and a follower loads the bases of an entry when it appends it. That costs wakeups, so it happens only while
 more than an eighth of recent misses spent time off the CPU. A delete, an expiry and a sink's whole-record change read only metadata.
