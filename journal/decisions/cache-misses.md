@@ -42,6 +42,7 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
 
 - **The lookup in memory** is RocksDB's block cache tier, which replaces the heuristic. Its result, an absence or metadata, stays in the probation ring until the write is applied. It saves no CPU time:
   a failed attempt costs about what the saved handoffs did. The workers' share of samples in `pread` fell from 2.1 to 0.2%.
+  **Its cost in memory**, in pairs of pipelined `SET`s: new keys took 34.4, 31.3 and 31.5 instead of 30.9, 28.8 and 29.3 µs, and cached keys 25.8, 20.2 and 23.4 instead of 25.7, 20.1 and 22.1.
 - **Order.** Clients rely on the order of one slot. A mask of slot groups is free to compute, and with 256 partitions a group is one slot.
   Suspending inside `WritePipeline` would save a cache probe, but a resumed operation would have to be ordered with those that wait there, large ones included.
 - **Spare threads** cover every wait in one place, `WorkerPool.callBlocking`. Making each of those callers asynchronous would add a continuation to every one. The waiting partition itself still waits.
@@ -71,3 +72,29 @@ A model drove one real `CacheShard` with the benchmark's values for 25 simulated
 | Uncompressed only within a quarter of the distance | 1,422 | 10,433 |
 
 At 330 µs per miss and 30 per decompression, the last row gains nothing at the real tail. **Wrong guess:** that the policy had much left. Only capacity helps: 900 and 1,100 MiB had 19 and 38% fewer misses.
+
+## Memory
+
+| MiB of `node.memory` | `3GiB` | `64GiB` |
+|---|--:|--:|
+| Heap, with the write buffers | 1,024 | 21,845 |
+| Record cache | 728 | 23,465 |
+| Block cache | 303 | 7,851 |
+| Memtables and their redo logs | 256 | 2,048 |
+| Reserves for the JVM, the network, the databases and compactions; their unused part is page cache | 761 | 10,327 |
+
+In `copy-set` a node had 2.55 GiB resident and 390 MB of page cache, through which it wrote 45 MB/s. Misses still took 0.46 cores there, with 1,600 to 2,200 disk reads/s, on a quieter host than before.
+Four fifths of their time in `pread` were for records, so the block cache holds most of the led metadata. The division is unchanged:
+
+| Option | Estimate, not measured |
+|---|---|
+| Half of the block cache for records | 18% fewer misses, each 16% more expensive |
+| 150 MiB of the reserves for records | 15% less time in misses, which is 2.5% of the node's. It leaves a catch-up 240 MB. |
+| Keeping the log and compactions out of the page cache | It could then serve a fifth of the record reads, which saves 7% of a miss. |
+| A smaller heap at `64GiB` | With 50 million led keys, Zipf reads need hours to fill the cache, so few misses are for lack of capacity. |
+
+## What stands in the way
+
+- Probing the runs and their indexes is a third of a miss on the machines. Of that, the table cache is 3 to 5 points, and it disappears with a limit of 8,000 open files per replica.
+- Hits on compressed entries take 5% of a node's CPU time, because a write decompresses the previous record for its delta.
+- A new leader starts with an empty cache.
