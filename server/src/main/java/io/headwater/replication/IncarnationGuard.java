@@ -69,9 +69,7 @@ final class IncarnationGuard implements ServingGuard {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL.toNanos();
       served.recordPosition(
           partition,
-          ReplicationStateReader.decodeState(replicationState)
-              .coverage
-              .getCompletePosition(position),
+          ReplicationStateReader.decodeCoverage(replicationState).getCompletePosition(position),
           nowNanos);
     }
     return true;

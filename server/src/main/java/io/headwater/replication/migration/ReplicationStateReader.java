@@ -2,6 +2,7 @@ package io.headwater.replication.migration;
 
 import io.headwater.binary.ByteReader;
 import io.headwater.partition.ReplicationStateFormat;
+import io.headwater.replication.protocol.Coverage;
 import io.headwater.replication.state.ReplicationState;
 
 /** Decodes the replication state of any release. */
@@ -24,12 +25,29 @@ public final class ReplicationStateReader {
    * Returns the {@link ReplicationState#epoch} in {@code bytes} without decoding the later fields.
    */
   public static long decodeEpoch(byte[] bytes) {
-    if (bytes.length == 0 || bytes[0] != ReplicationState.FORMAT_VERSION) {
-      return decodeState(bytes).epoch;
+    return isCurrentFormat(bytes) ? openReaderAtEpoch(bytes).readLong() : decodeState(bytes).epoch;
+  }
+
+  /** Like {@link #decodeEpoch}, for {@link ReplicationState#coverage}. */
+  public static Coverage decodeCoverage(byte[] bytes) {
+    if (!isCurrentFormat(bytes)) {
+      return decodeState(bytes).coverage;
     }
+    ByteReader reader = openReaderAtEpoch(bytes);
+    var _ = reader.readLong();
+    var _ = reader.readSizedBytes();
+    var _ = reader.readBoolean();
+    return Coverage.readFrom(reader);
+  }
+
+  private static boolean isCurrentFormat(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == ReplicationState.FORMAT_VERSION;
+  }
+
+  private static ByteReader openReaderAtEpoch(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     var _ = reader.skipBytes(ReplicationState.EPOCH_OFFSET);
-    return reader.readLong();
+    return reader;
   }
 
   static boolean isEarlierFormat(byte[] bytes) {

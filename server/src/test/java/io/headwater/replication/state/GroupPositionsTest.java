@@ -86,6 +86,9 @@ class GroupPositionsTest {
       assertThat(decoded.encodeState()).as("seed=%d", seed).isEqualTo(state.encodeState());
       assertThat(decoded).as("seed=%d", seed).usingRecursiveComparison().isEqualTo(state);
       assertThat(ReplicationStateReader.decodeEpoch(state.encodeState())).isEqualTo(state.epoch);
+      assertThat(ReplicationStateReader.decodeCoverage(state.encodeState()))
+          .usingRecursiveComparison()
+          .isEqualTo(state.coverage);
       assertThat(ReplicationStateReader.FORMAT.hasData(state.encodeState()))
           .isEqualTo(!state.learner);
     }
