@@ -37,8 +37,25 @@ Three equal nodes took 77.8, 76.0 and 77.5% of a core. The first node, which alw
   ZGC still starts a collection early enough for twice the mean allocation rate, and no allocation stalled, the preload included. Nodes below 2 GiB keep their target, because their heap's limit exceeds its share.
 - **Huge pages.** ZGC's heap is a `memfd`, for which `-XX:+UseTransparentHugePages` needs `shmem_enabled`; its usual value is `never`. `MADV_COLLAPSE` works regardless.
   The first pass took 4 to 10 s per GiB on this host, which maps a guest's memory at its first use, and a later one 13 ms. It starts once the node has allocated the size of its heap, so an idle node stays small.
-- **Compiled code** moves to huge pages in the same passes. In a third run, a node took 0.99 and 1.00 of the first node's CPU time before that, and 0.93 to 0.96 in six windows afterwards.
+- **Compiled code** moves to huge pages in the same passes. In a third run, a node took 0.99 and 1.00 of the first node's CPU time before that, and 0.92 to 0.96 in six windows afterwards.
   `-XX:+UseTransparentHugePages` did the same for the code, but warns about the heap at each start. Collapsing all other resident memory too saved about 2% more, and was not built: freed blocks would stay resident.
   Longer prefetches at allocation changed nothing.
 
 Wrong guess: that large arrays make the allocation rate look erratic, so that ZGC collects early. Its log shows a deviation of 3%.
+
+## What is allocated, and what survives
+
+A node allocates 46 KB for one led write, two applied ones and a read. No site has more than 7%:
+
+| Share | Sites |
+|--:|---|
+| 25% | Whole records: copies from the cache, a request's argument, and the new record |
+| 20% | A log entry's copies: encoding, the batch to each peer, decoding, and the queue row |
+| 8% | Composing patches, and the encoder's index |
+| 7% | Rows and batches of checkpoints |
+
+Beyond memory, the results of decompression and of RocksDB's reads add about a quarter, in a cut and a catch-up too.
+Of 640 MB between two collections, 24 survive the first and 4 the third. The live heap is mostly byte arrays, as write buffers and the log's cache hold them.
+
+**Kept:** writers reference arrays from 256 bytes on instead of copying them twice, and a thread reuses its delta index. Together they allocate 3% less. The node took 0.97 to 0.98 of its neighbor's CPU time, which is near the noise.
+**Not built:** records and entries as slices of shared buffers. The collector's threads now take 3% of a node's CPU time, so halving the allocation would gain about that much, for a change of every interface.

@@ -23,7 +23,8 @@ public final class ByteWriter {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final int MIN_REFERENCED_BYTES = 128 << 10;
+  /** A second copy of a smaller array costs less than its {@link Reference}. */
+  private static final int MIN_REFERENCED_BYTES = 256;
 
   /** An array that follows the first {@code offset} bytes of the buffer. */
   private record Reference(int offset, byte[] bytes) {}

@@ -2,6 +2,7 @@ package io.headwater.delta;
 
 import io.headwater.record.Records;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,19 @@ final class DeltaEncoder {
 
   /** A literal grows by at most this much to start or end at a word boundary. */
   private static final int MAX_ALIGNMENT_BYTES = 3;
+
+  private static final int MAX_REUSED_INDEX_BITS = 12;
+
+  /**
+   * Each thread's small indexes, by the logarithm of their length. A new one would be larger than
+   * its record, and in no processor cache. An encoder uses one index at a time.
+   */
+  private static final ThreadLocal<int[][]> REUSED_INDEXES =
+      ThreadLocal.withInitial(
+          () ->
+              IntStream.rangeClosed(0, MAX_REUSED_INDEX_BITS)
+                  .mapToObj(bitCount -> new int[1 << bitCount])
+                  .toArray(int[][]::new));
 
   private record Match(int baseOffset, int targetOffset, int length) {
     int getTargetEnd() {
@@ -287,10 +301,21 @@ final class DeltaEncoder {
 
   private int[] buildIndex(int start, int end, int minStride) {
     int stride = Math.max(minStride, Integer.highestOneBit((end - start) / MAX_INDEX_ENTRIES));
-    int[] table = new int[4 * Integer.highestOneBit((end - start) / stride)];
+    int[] table = prepareEmptyIndex(4 * Integer.highestOneBit((end - start) / stride));
     for (int offset = end - INDEXED_BYTES; offset >= start; offset -= stride) {
       table[computeIndexHash(base, offset) & (table.length - 1)] = offset;
     }
+    return table;
+  }
+
+  /** {@code length} is a power of two. */
+  private static int[] prepareEmptyIndex(int length) {
+    int bitCount = Integer.numberOfTrailingZeros(length);
+    if (bitCount > MAX_REUSED_INDEX_BITS) {
+      return new int[length];
+    }
+    int[] table = REUSED_INDEXES.get()[bitCount];
+    Arrays.fill(table, 0);
     return table;
   }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ByteWriterTest {
-  private static final int[] LENGTHS = {0, 1, 100, (128 << 10) - 1, 128 << 10, 300_000};
+  private static final int[] LENGTHS = {0, 1, 100, 255, 256, (128 << 10) - 1, 128 << 10, 300_000};
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})

@@ -52,9 +52,9 @@ record LoggedWrite(
     int capacity = 0;
     for (int index = 0; index < writes.length; index++) {
       writes[index] = describeMutation(mutations.get(index));
-      capacity += TYPICAL_METADATA_BYTES + writes[index].payload.length;
+      capacity += TYPICAL_METADATA_BYTES + ByteWriter.countBufferedBytes(writes[index].payload);
     }
-    var writer = new ByteWriter(capacity);
+    var writer = ByteWriter.createGathering(capacity);
     for (LoggedWrite write : writes) {
       write.writeTo(writer);
     }
