@@ -59,3 +59,9 @@ Of 640 MB between two collections, 24 survive the first and 4 the third. The liv
 
 **Kept:** writers reference arrays from 256 bytes on instead of copying them twice, and a thread reuses its delta index. Together they allocate 3% less. The node took 0.97 to 0.98 of its neighbor's CPU time, which is near the noise.
 **Not built:** records and entries as slices of shared buffers. The collector's threads now take 3% of a node's CPU time, so halving the allocation would gain about that much, for a change of every interface.
+
+## In `copy-set`
+
+In one later run of `bb96d59b`, on a quieter host, the collector's threads took 0.06 cores of a source node in steady load, and entry barriers 2% of its samples.
+The event loops spent 7% of their time in `malloc` and `free`, because BoringSSL allocates a buffer for each record, and a node below 4 GiB has only four arenas.
+With 16 or 128 arenas, the loops of a local node had 15 and 12 instead of 30 samples in a lock, of 4,100, but the node was 70 MB larger. That was not kept: the page cache had only 390 MB.
