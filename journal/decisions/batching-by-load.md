@@ -93,6 +93,22 @@ The latency histograms took 1.9% of that `GET`. With one writer each, and reused
 
 **Sites of 40 nodes** with one to five zones start with eight replica sets, so a node exchanges Raft messages with four peers and hosts 30 to 34 of 256 partitions. Its batches are those of five nodes with 32 partitions.
 
+## After release 0.4.0
+
+Each figure is from [nodes of one site that ran different builds at the same time](garbage-collection.md#method), with TLS.
+
+- **The fixes after 0.4.0 cost a source nothing in steady load**: 1.01, 1.00 and 1.01 times its CPU time. A sink took 1.04 and 1.02 times, and 1.07 in `quick`.
+  The one new function in its profile decoded the whole replication state for the served position; it now has 1 sample instead of 18. Admission by queueing time acts only after a wait of 200 ms for a worker, and was not timed.
+- **[Fewer collections and huge pages](garbage-collection.md) bring a source to 0.91 to 0.92 of 0.4.0.** The rest of its excess over 0.3.0 remains the price of the write p50, as above.
+- **Steal time and other processes already count.** The factor follows the busy and stolen time of the node's CPUs in `/proc/stat`, if that exceeds the node's own share.
+  At 8,000 requests/s, a node's loop, workers and log ran 1,680, 510 and 980 times per second with spare CPUs, and 450, 470 and 430 times with a third of the CPU time stolen.
+- **The first 10 s after a heal.** A source and a sink had 141 and 202 deoptimizations, nearly all in the code of a repair, and each spent 3.5 s in the optimizing compiler. The event loops and the read pool spent under 2% of their time in the JVM's runtime, so they are delayed by the competition for CPUs.
+
+| Not built | Reason |
+|---|---|
+| One connection for both directions between peers | Pure acknowledgements are about 40% of the time that the loops of `copy-set` spend transmitting. Half of them go to clients, and Linux sends one at every read that finds two segments. |
+| Resuming batches after one large batch | With one generator thread and 8,000 reads/s, a sink polled only half of the time, and its client loop then took 9% of a core. The profiles of `copy-set` show only polls. |
+
 ## Waiting for a CPU
 
 The event loops and the log request time slices of 100 µs. In three pairs of intervals at 30,000 writes/s, read p99 went from 6.1 to 5.0, 6.0 to 4.4 and, without timers, 5.1 to 6.1 ms. So

@@ -40,6 +40,7 @@ Three equal nodes took 77.8, 76.0 and 77.5% of a core. The first node, which alw
 - **Compiled code** moves to huge pages in the same passes. In a third run, a node took 0.99 and 1.00 of the first node's CPU time before that, and 0.92 to 0.96 in six windows afterwards.
   `-XX:+UseTransparentHugePages` did the same for the code, but warns about the heap at each start. Collapsing all other resident memory too saved about 2% more, and was not built: freed blocks would stay resident.
   Longer prefetches at allocation changed nothing.
+- **Large nodes** keep their target. One node of 16 GiB with 7,500 writes/s and 12,500 reads/s collected every 11 s without a stall, and later passes moved its grown heap too. A node of 64 GiB was not run.
 
 Wrong guess: that large arrays make the allocation rate look erratic, so that ZGC collects early. Its log shows a deviation of 3%.
 
