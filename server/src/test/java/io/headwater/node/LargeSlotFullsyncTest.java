@@ -22,7 +22,7 @@ class LargeSlotFullsyncTest {
     deployment.writeKey("a-1", "key");
     deployment.simulator.runFor(Duration.ofSeconds(3));
     deployment.cutSite("a");
-    IntStream.range(0, BATCH_COUNT).forEach(batch -> writeBatch(deployment, batch));
+    IntStream.range(0, BATCH_COUNT).forEach(batch -> writeBatch(deployment, batch, KEYS_PER_BATCH));
     deployment.simulator.runFor(Duration.ofSeconds(4));
     var engine = deployment.hosts.get("a-1").engine.openEngine(0);
     long initialCount = engine.getSnapshotStateReadCount();
@@ -36,10 +36,30 @@ class LargeSlotFullsyncTest {
         .isEqualTo(1 + BATCH_COUNT * KEYS_PER_BATCH);
   }
 
-  private static void writeBatch(CoreDeployment deployment, int batch) {
+  /** The rejoin also reads two rows for each lost key, so ten passes of the index fail this. */
+  @Test
+  void listsTheLostWritesOfASlotWithoutReadingItsIndexForEachPage() {
+    int keyCount = 20_000;
+    var deployment = new CoreDeployment(1, List.of("a", "b", "c"), 1, 1, "");
+    var sites = new TakeoverScript(deployment);
+    sites.writeKeys("a", "key=value");
+    sites.waitUntilStreaming("a");
+    sites.cutSites("a");
+    IntStream.range(0, keyCount / 10).forEach(batch -> writeBatch(deployment, batch, 10));
+    sites.promoteIsolatedSite("b");
+    var engine = deployment.hosts.get("a-1").engine.openEngine(0);
+    long initialCount = engine.getSnapshotStateReadCount();
+
+    sites.healLinks("b");
+
+    assertThat(engine.getSnapshotStateReadCount() - initialCount).isLessThan(3L * keyCount);
+    assertThat(deployment.hosts.get("a-1").store.openPartition(0).getKeyCount()).isOne();
+  }
+
+  private static void writeBatch(CoreDeployment deployment, int batch, int keyCount) {
     List<String> names =
-        IntStream.range(0, KEYS_PER_BATCH)
-            .mapToObj(index -> "{slot}" + (batch * KEYS_PER_BATCH + index))
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> "{slot}" + (batch * keyCount + index))
             .toList();
     byte[] record = Records.createRecord(0, Records.NO_EXPIRY, new byte[1], 0, 1);
     var result =
