@@ -42,6 +42,16 @@ after 6, 16 and 28 s, and estimated 41, 21 and 8 s.
 and into an empty sink. All four failed before: with one range the progress was 0 until the last 5 s, and with ten the
 estimate was up to 85% too high.
 
+## A second cut
+
+A share of the key space is wrong once the groups lack different numbers of changes ([bug 667](../bugs/667-progress-after-second-cut.md)). Each group now counts by the changes since the position through which it was sent, in any session of this leader.
+`CatchUpProgressTest` cuts the link again 30 s into a fullsync, and writes a quarter more keys. The source's estimates, in simulated time:
+
+| Partitions; seconds left | 24; 47 | 24; 35 | 24; 8 | 3; about 47 | 3; about 20 | 3; about 8 |
+|---|--:|--:|--:|--:|--:|--:|
+| Share of the key space | 11 | 20 | None | 60 | 43 | 12 |
+| Share of the changes | 38 | 34 | 6 | 47 | 18 | 6 |
+
 ## A replay
 
 Its progress is relative to the largest backlog, which each node remembered for itself. A restarted node showed 25%

@@ -85,6 +85,32 @@ rewrite at the source, and a rewrite threshold that depends on the record's hash
 
 Rejected on paper: sending the source's patch without a reply. It repeats every edit since the base, and has literals where a delta has differences.
 
+## Wrong predictions
+
+A request predicts a base in three ways: from the retained snapshot, from the other sink's cached record, and by a base tag. A wrong prediction used to cost the whole record ([bug 650](../bugs/650-repairs-sent-whole.md)).
+
+| Option | Assessment |
+|---|---|
+| Predict only from a snapshot near the sink's position | Needed, but not enough. The keys that changed in between, a discarded snapshot and wrong tags would still go whole. |
+| The request names the snapshot's position, and the sink signs later versions | Not built. It changes the protocol, and covers only the snapshot. |
+| A snapshot for each position at which a stream stops | Not built. Followers know only the lowest position, each snapshot keeps a write buffer, and a restart loses all. It could save the 1 byte per missed write that signatures cost below. |
+| **Request a key without a base again** | Chosen. It covers every prediction, with no change of the protocol. |
+
+The repeated keys of a listing form one further listing, because one miss in a hundred would otherwise add a packet and a log entry to nearly every chunk.
+The second request still offers the base tag, and a third offers nothing. Since a miss is now cheap, the snapshot is trusted without a read of its metadata while at most one key in eight can be missing. That was one change in 500.
+
+| Forward bytes per key of 4,000 bytes, `RepairBaseTest` | Before | Limit of the test |
+|---|--:|--:|
+| The other sink has missed a write to every key | 4,007 | 80 |
+| It has missed a write to one key in 15 | 278 | 80 |
+| A cut during a catch-up | 1,964 | 230 |
+| The snapshot is discarded during the catch-up | 1,961 | 230 |
+
+Six random histories of six cuts each, of either sink or both, with partial catch-ups and crashes of source nodes, sent 73,648 repairs in simulation. None was whole, and 7% were deltas against signatures.
+
+In a real `bench --outage paused-sink` run with 2,000 writes/s, 1,678 of 12,069 deltas were against signatures, at 437 bytes instead of 166: 1 byte per missed write.
+Those keys had no common base, and the sink had no credit for their records. A value that the client has compressed gains nothing from signatures, so in that case it still goes whole.
+
 ## Once for both sinks
 
 The source keeps sent records and finished deltas in one bounded cache per node. The sink that trails sends no record for those

@@ -55,6 +55,36 @@ The last row is counted from the generator's random choices; the figure for the 
 The codec is thus within 9% of the entropy, and no single model could gain over 3%. Most of that needs the base record or the key in the link's decoder, which has neither, so no model was changed.
 With 2.4 bytes of live writes, 18.8 bytes take 130 s after a 20-minute cut, and the entropy would take 121 s. Only sending once for both sinks can halve that, and it needs a link between them.
 
+## Where the bytes of a catch-up go
+
+The runs on many machines sent about 26 gross bytes per missed write, where the figures above predict 21. Temporary counters in the frame encoder divided the bytes of two catch-ups, one run each.
+The first is `CatchUpScenario nodes=1 partitions=6 writes_per_second=7500 cut_seconds=120 players=62500 memory=4GiB`: the target's rate per node, with free CPU time. It has no old matches to delete.
+The second is `bench --nodes 1 --write-rate 2000 --keys 40000 --cut 120s`, with three nodes and the generator on four shared CPUs.
+
+| Bytes per missed write, per sink | Simulated; 16 s, link 85% used | Short of CPU time; 36 s, link 55% used |
+|---|--:|--:|
+| New records of the cut, at the models' 261 to 266 bytes | 13.4 | 12.7 |
+| Deltas of the cut | 4.6 | 4.7 |
+| Keys and versions of the cut | 0.8 | 1.3 |
+| Writes during the catch-up, their records at the models' size | 2.7 | 7.5 |
+| Their checksums, one per statement while a gap is open | 0.2 | 0.5 |
+| Records that went through zstd, at 524 bytes, beyond the models' size | 0 | 6.8 |
+| Sum of the counters | 21.7 | 33.5 |
+
+The second column includes a few seconds of the stream after the catch-up; the report's figure is 32.3.
+
+- **The excess is `Effort.MINIMUM` and the longer catch-up itself.** Both occur while the link is not the limit. So the bytes of a slow run overstate what the link needs.
+- With the deletes and the longer keys of the target, a catch-up on a full link needs about 22.4 bytes, or 137 s. That is computed from the two columns.
+- Before [bug 650](../bugs/650-repairs-sent-whole.md) was fixed, the keys that changed between the snapshot and the cut went whole. By estimate that was 0.7 bytes.
+
+What was tried to remove the rest without more CPU time:
+
+| Idea | Result |
+|---|---|
+| Wrong guess: the budget of `Effort.FAST` overflows into zstd at the target's rate | With every frame forced to it, zstd produced 0.02 of 23.3 bytes. |
+| Wrong guess: a higher zstd level is cheap and much smaller | Frames of 50 matches take 524 bytes each at level 1, in 7 µs, and 536 to 559 at levels 2 to 6, in up to 29 µs. |
+| One checksum per packet while a gap is open | Not built. It would save 1%, and needs a change of the protocol, because a statement of a group with a gap may fail by itself. |
+
 ## Signature size
 
 Forward + reverse bytes per key, by block length as a multiple of the square root of the record length.

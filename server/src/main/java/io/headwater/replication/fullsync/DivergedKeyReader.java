@@ -28,7 +28,8 @@ final class DivergedKeyReader {
   private record Branch(int slotGroup, Version fork, Version end) {}
 
   /** Keys that may have changed, with their current metadata at the same index. */
-  private record Page(ChangedKeyPage selection, List<@Nullable KeyMetadata> metadata, boolean last) {}
+  private record Page(
+      ChangedKeyPage selection, List<@Nullable KeyMetadata> metadata, boolean last) {}
 
   private final LeaderContext context;
   private final SessionScope scope;
@@ -59,11 +60,16 @@ final class DivergedKeyReader {
             .mapToLong(branch -> ChangedKeyListing.estimateChangeCount(branch.fork, branch.end))
             .sum();
     Key scanCursor =
-        previousKey != null && SlotGroups.containsKey(scannedGroups, previousKey) ? previousKey : null;
+        previousKey != null && SlotGroups.containsKey(scannedGroups, previousKey)
+            ? previousKey
+            : null;
     scope.readInBackground(
-        (scanCursor == null ? Math.min(changeCount, MAX_PAGE_KEYS) : MAX_PAGE_KEYS) * Fullsync.METADATA_BYTES_PER_KEY,
-        view -> scanCursor == null ? readIndex(view, branches, previousKey, request.maxReplyBytes())
-            : scanGroup(view, branches, scanCursor, request.maxReplyBytes()),
+        (scanCursor == null ? Math.min(changeCount, MAX_PAGE_KEYS) : MAX_PAGE_KEYS)
+            * Fullsync.METADATA_BYTES_PER_KEY,
+        view ->
+            scanCursor == null
+                ? readIndex(view, branches, previousKey, request.maxReplyBytes())
+                : scanGroup(view, branches, scanCursor, request.maxReplyBytes()),
         page -> {
           selectScan(page.selection);
           List<Key> keys = selectDivergedKeys(page);
