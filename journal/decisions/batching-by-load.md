@@ -99,6 +99,8 @@ Each figure is from [nodes of one site that ran different builds at the same tim
 
 - **The fixes after 0.4.0 cost a source nothing in steady load**: 1.01, 1.00 and 1.01 times its CPU time. A sink took 1.04 and 1.02 times, and 1.07 in `quick`.
   The one new function in its profile decoded the whole replication state for the served position; it now has 1 sample instead of 18. Admission by queueing time acts only after a wait of 200 ms for a worker, and was not timed.
+- **Saturated with `SET EX 5`**, where writers now pay for expiry, the fixed build led 0.95, 0.91 and 0.94 times the writes of 0.4.0, with 1.06, 1.01 and 0.97 times its CPU time. That run had no TLS, and overloaded CPUs.
+  The collector took a fifth of each node's CPU time in it, which was not examined.
 - **[Fewer collections and huge pages](garbage-collection.md) bring a source to 0.91 to 0.92 of 0.4.0.** The rest of its excess over 0.3.0 remains the price of the write p50, as above.
 - **Steal time and other processes already count.** The factor follows the busy and stolen time of the node's CPUs in `/proc/stat`, if that exceeds the node's own share.
   At 8,000 requests/s, a node's loop, workers and log ran 1,680, 510 and 980 times per second with spare CPUs, and 450, 470 and 430 times with a third of the CPU time stolen.
