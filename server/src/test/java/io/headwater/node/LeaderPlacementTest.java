@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes with 32 partitions are one of the eight replica sets of 40 nodes with 256. */
 class LeaderPlacementTest {
@@ -71,9 +72,11 @@ class LeaderPlacementTest {
   }
 
   /** The slow nodes can lead 2 and 4 partitions, so the others need more than 8 each. */
-  @Test
-  void twoSlowProcessorsDoNotThrottleTheSite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSlowProcessorsDoNotThrottleTheSite(boolean backgroundWork) {
     site = new LoadedSite(5, 32);
+    site.backgroundWork = backgroundWork;
     site.sharedWindow = true;
     site.noise = 0.03;
     site.nodeCostFactors[1] = 2.3;

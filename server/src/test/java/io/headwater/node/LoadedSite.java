@@ -63,6 +63,9 @@ final class LoadedSite {
   /** False models nodes without procfs, or a site whose upgrade is not finalized. */
   boolean cpuLoadReported = true;
 
+  /** Whether work of a low priority takes all idle CPU time, which delays no request. */
+  boolean backgroundWork;
+
   private final List<Key> keys;
   private final int[] leaders;
   private final int[] coldEndSteps;
@@ -218,7 +221,8 @@ final class LoadedSite {
     host.engine.setFileBytes(10L << 30);
     host.stealShare = stolenCores[nodeId] / CORE_COUNT;
     double usedCores = Math.min(1, utilization) * (USABLE_CORE_COUNT - stolenCores[nodeId]);
-    host.cpuLoad = !cpuLoadReported ? 0 : (usedCores + stolenCores[nodeId]) / CORE_COUNT;
+    double cpuLoad = backgroundWork ? 1 : (usedCores + stolenCores[nodeId]) / CORE_COUNT;
+    host.cpuLoad = cpuLoadReported ? cpuLoad : 0;
     // The control plane treats a warm-up under load like the replay of a backlog.
     host.core.setWarmingUp(
         backlogged[nodeId] || (backlogSeconds[nodeId] > 1 && (stepCount + 3 * nodeId) % 10 < 7));

@@ -102,6 +102,7 @@ public final class LeaderBalancer {
   }
 
   public void handleHeartbeat(int senderNodeId, Heartbeat heartbeat) {
+    utilizations.handleMeasurements(senderNodeId, heartbeat.measurements());
     // Clients wait for a saturated node, so a lower rate there is not a lower demand.
     boolean saturated = NodeCapacity.isSaturated(heartbeat.measurements().health());
     heartbeat
@@ -164,7 +165,8 @@ public final class LeaderBalancer {
     Map<Integer, NodeCapacity> nodes = assessNodes(layout, leaders);
     double[] loads = computeLoads(loadAware ? requestRates : Map.of(), leaders.length);
     var planner = new LeaderPlanner(replicas, loads, nodes, leaders);
-    planner.setUtilizations(utilizations.estimateUtilizations(replicas, loads));
+    planner.setUtilizations(
+        utilizations.estimateUtilizations(replicas, loads, monitor.areMovesCostly()));
     holdEndsNanos.values().removeIf(context::hasPassed);
     warmUpEndsNanos.values().removeIf(context::hasPassed);
     if (monitor.areMovesCostly()) {

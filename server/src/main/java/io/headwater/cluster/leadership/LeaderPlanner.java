@@ -185,7 +185,7 @@ final class LeaderPlanner {
   private boolean hasHeadroom(int target, int partition) {
     Utilization utilization = getUtilization(target);
     // Until a node has saturated, its CPU load may be that of other nodes on the same machine.
-    return (!utilization.everSaturated() && hasRoom(target, partition, shares.getEvenLoad(target)))
+    return !utilization.everSaturated()
         || utilization.predictPeak(getLoad(target) + loads[partition]) <= Utilization.SPARE
         || (getNode(leaders[partition]).getWeight() <= MAX_FAULTY_WEIGHT
             && getNode(target).getWeight() > MAX_FAULTY_WEIGHT);

@@ -17,6 +17,9 @@ final class UtilizationHistory {
   /** A burst of steal time, and the 10 s that a reported delay averages, are shorter. */
   private static final int RECENT_SAMPLE_COUNT = 13;
 
+  /** The samples that show saturation if a move is cheap. */
+  private static final int CHEAP_MOVE_SAMPLE_COUNT = 4;
+
   /** A leader returns only after this many samples with spare capacity. */
   private static final int PEAK_SAMPLE_COUNT = 25;
 
@@ -33,6 +36,9 @@ final class UtilizationHistory {
 
   /** Recorded nodes saturated with less than one of eight CPUs idle. */
   private static final double SATURATED_CPU_LOAD = 0.9;
+
+  /** Background work can fill the CPUs and still yield to requests, so only queues show more. */
+  private static final double MAX_CPU_UTILIZATION = 0.8;
 
   private record Sample(double queueCost, double cost, boolean startsSaturation) {}
 
@@ -52,7 +58,8 @@ final class UtilizationHistory {
     double delay = NodeCapacity.getQueueingSeconds(measurements.health());
     double queueUtilization =
         Math.min(MAX_UTILIZATION, delay / (delay + SERVICE_SECONDS) + delay / BACKLOG_SECONDS);
-    double cpuUtilization = measurements.cpuLoad() / SATURATED_CPU_LOAD;
+    double cpuUtilization =
+        Math.min(MAX_CPU_UTILIZATION, measurements.cpuLoad() / SATURATED_CPU_LOAD);
     boolean wasSaturated = saturated;
     saturated = queueUtilization > (saturated ? Utilization.SPARE : Utilization.SATURATED);
     everSaturated |= saturated;
@@ -69,10 +76,10 @@ final class UtilizationHistory {
   }
 
   /** {@code replicaLoad} is the load of all partitions that the node stores. */
-  Utilization estimateUtilization(double replicaLoad) {
+  Utilization estimateUtilization(double replicaLoad, boolean costlyMoves) {
     return new Utilization(
         FOLLOWER_SHARE * replicaLoad,
-        findMinCost() / replicaLoad,
+        findMinCost(costlyMoves ? RECENT_SAMPLE_COUNT : CHEAP_MOVE_SAMPLE_COUNT) / replicaLoad,
         findMaxCost(RECENT_SAMPLE_COUNT) / replicaLoad,
         findMaxCost(PEAK_SAMPLE_COUNT + 2 * computeRecurrenceSampleCount()) / replicaLoad,
         everSaturated,
@@ -89,14 +96,10 @@ final class UtilizationHistory {
     return recurrences.lastIndexOf(true) - recurrences.indexOf(true);
   }
 
-  private double findMinCost() {
-    return samples.size() < RECENT_SAMPLE_COUNT
+  private double findMinCost(int sampleCount) {
+    return samples.size() < sampleCount
         ? 0
-        : samples.stream()
-            .limit(RECENT_SAMPLE_COUNT)
-            .mapToDouble(Sample::queueCost)
-            .min()
-            .orElseThrow();
+        : samples.stream().limit(sampleCount).mapToDouble(Sample::queueCost).min().orElseThrow();
   }
 
   private double findMaxCost(int sampleCount) {

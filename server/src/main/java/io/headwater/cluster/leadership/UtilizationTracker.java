@@ -1,5 +1,6 @@
 package io.headwater.cluster.leadership;
 
+import io.headwater.cluster.rpc.ControlMessage.Measurements;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,13 @@ final class UtilizationTracker {
     this.directory = directory;
   }
 
+  /** Forgets a node that has restarted. One that was only unreachable may be saturated. */
+  void handleMeasurements(int nodeId, Measurements measurements) {
+    if (measurements.health().delays().isEmpty()) {
+      histories.remove(nodeId);
+    }
+  }
+
   void clearSamples() {
     histories.clear();
   }
@@ -24,7 +32,6 @@ final class UtilizationTracker {
       leaderLoads.merge(leaders[partition], loads[partition], Double::sum);
     }
     Map<Integer, Double> replicaLoads = sumReplicaLoads(replicas, loads);
-    replicaLoads.keySet().removeIf(nodeId -> !directory.isReachable(nodeId));
     histories.keySet().retainAll(replicaLoads.keySet());
     replicaLoads.forEach(
         (nodeId, replicaLoad) -> {
@@ -40,14 +47,15 @@ final class UtilizationTracker {
   }
 
   /** Omits the nodes without samples. */
-  Map<Integer, Utilization> estimateUtilizations(List<List<Integer>> replicas, double[] loads) {
+  Map<Integer, Utilization> estimateUtilizations(
+      List<List<Integer>> replicas, double[] loads, boolean costlyMoves) {
     Map<Integer, Utilization> utilizations = new TreeMap<>();
     sumReplicaLoads(replicas, loads)
         .forEach(
             (nodeId, replicaLoad) -> {
               UtilizationHistory history = histories.get(nodeId);
               if (history != null) {
-                utilizations.put(nodeId, history.estimateUtilization(replicaLoad));
+                utilizations.put(nodeId, history.estimateUtilization(replicaLoad, costlyMoves));
               }
             });
     return utilizations;

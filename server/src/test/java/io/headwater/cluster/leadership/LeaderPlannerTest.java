@@ -123,6 +123,29 @@ class LeaderPlannerTest {
         .containsExactly(8, 6, 8, 8, 2);
   }
 
+  /** As after elections on a machine whose CPUs the nodes share. */
+  @ParameterizedTest
+  @CsvSource({"false, 11", "true, 18"})
+  void busyCpusPreventBalancingOnlyAfterTheTargetHasSaturated(
+      boolean everSaturated, int expectedCount) {
+    List<List<Integer>> replicas = createReplicas(5, 30);
+    double[] loads = IntStream.range(0, 30).mapToDouble(_ -> 1).toArray();
+    int[] leaders = IntStream.range(0, 30).map(index -> index < 18 ? 0 : 1 + index % 2).toArray();
+    NodeCapacity node = createNode(1, Resource.CPU, 0.002);
+    var replaying = new NodeCapacity(node.health(), /* receiving= */ false);
+    Map<Integer, NodeCapacity> nodes =
+        Map.of(0, node, 1, node, 2, node, 3, replaying, 4, replaying);
+    var planner = new LeaderPlanner(replicas, loads, nodes, leaders);
+    double cost = 0.8 / (6 + 6);
+    var target = new Utilization(6, 0, cost, cost, everSaturated, /* cpuMeasured= */ true);
+    planner.setUtilizations(Map.of(1, target, 2, target));
+
+    planner.relieveNodes(List.of(0));
+
+    assertThat(IntStream.range(0, 30).filter(index -> planner.getLeader(index) == 0).count())
+        .isBetween(expectedCount - 1L, (long) expectedCount);
+  }
+
   private static int[] planLeaders(
       List<List<Integer>> replicas, double[] loads, Map<Integer, Double> weights, int[] leaders) {
     Map<Integer, NodeCapacity> nodes = new TreeMap<>();
