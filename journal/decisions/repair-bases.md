@@ -106,10 +106,22 @@ The second request still offers the base tag, and a third offers nothing. Since 
 | A cut during a catch-up | 1,964 | 230 |
 | The snapshot is discarded during the catch-up | 1,961 | 230 |
 
-Six random histories of six cuts each, of either sink or both, with partial catch-ups and crashes of source nodes, sent 73,648 repairs in simulation. None was whole, and 7% were deltas against signatures.
+Six random histories of six cuts each, of either sink or both, with partial catch-ups and crashes of source nodes, sent 78,660 repairs in simulation. None was whole, and 6% were deltas against signatures.
 
-In a real `bench --outage paused-sink` run with 2,000 writes/s, 1,678 of 12,069 deltas were against signatures, at 437 bytes instead of 166: 1 byte per missed write.
-Those keys had no common base, and the sink had no credit for their records. A value that the client has compressed gains nothing from signatures, so in that case it still goes whole.
+`bench --nodes 1 --write-rate 700 --read-rate 200 --keys 16000 --cut 180s --set cluster.partition_count=1` on four shared CPUs, one alternating pair each. The builds are `8bb89c32` and `a50485e4`, which has other changes too.
+Every answer was right, and every run was invalid by its latency. New records are over half of these bytes and values compress well, so the gain is far smaller than in the test.
+
+| `--outage` | Gross bytes per missed write, before | After | Catch-up before, s | After, s |
+|---|--:|--:|--:|--:|
+| `single-cut` | 22.2 | 22.2 | 22.4 | 25.6 |
+| `second-cut` | 28.4 | 26.4 | 17.1 | 16.8 |
+| `paused-sink` | 27.8 | 24.8 | 29.1 | 24.5 |
+| The three with 2,000 writes/s, 40,000 keys, 120 s and four partitions, short of CPU time | 30.7; 32.4; 38.2 | 32.3; 31.4; 32.5 | 34.5; 26.8; 39.0 | 36.1; 26.2; 34.2 |
+
+The last row's later build is `d8ed94a0` with counters in the encoder for two of its runs. The machine's load varied, and the longer single cuts were not investigated.
+
+In that `paused-sink` run with 2,000 writes/s, 1,678 of 12,069 deltas were against signatures, at 437 bytes instead of 166: 1 byte per missed write.
+Those keys had no common base, and the sink sent no record for them, which depends on its credit. A value that the client has compressed gains nothing from signatures, so in that case it still goes whole.
 
 ## Once for both sinks
 

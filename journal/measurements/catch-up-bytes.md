@@ -75,6 +75,8 @@ The second column includes a few seconds of the stream after the catch-up; the r
 
 - **The excess is `Effort.MINIMUM` and the longer catch-up itself.** Both occur while the link is not the limit. So the bytes of a slow run overstate what the link needs.
 - With the deletes and the longer keys of the target, a catch-up on a full link needs about 22.4 bytes, or 137 s. That is computed from the two columns.
+  A real run with 700 writes/s, in which no record went through zstd, sent 22.2.
+- Neither run lost its retained snapshot. A source that does pays [about a tenth more](../decisions/repair-bases.md#sending-the-sinks-patch), or more where bases differ.
 - Before [bug 650](../bugs/650-repairs-sent-whole.md) was fixed, the keys that changed between the snapshot and the cut went whole. By estimate that was 0.7 bytes.
 
 What was tried to remove the rest without more CPU time:
