@@ -66,3 +66,7 @@ Of 640 MB between two collections, 24 survive the first and 4 the third. The liv
 In one later run of `bb96d59b`, on a quieter host, the collector's threads took 0.06 cores of a source node in steady load, and entry barriers 2% of its samples.
 The event loops spent 7% of their time in `malloc` and `free`, because BoringSSL allocates a buffer for each record, and a node below 4 GiB has only four arenas.
 With 16 or 128 arenas, the loops of a local node had 15 and 12 instead of 30 samples in a lock, of 4,100, but the node was 70 MB larger. That was not kept: the page cache had only 390 MB.
+
+In that run's catch-up, the collector's threads had 8 to 9% of the samples and its barriers 4%, `malloc` and `free` 7%, and `malloc_trim` 0.8 to 0.9%.
+The trim locks each arena in turn, and the event loops share those four arenas, so it is a suspect for the slowest reads. **This is not confirmed.** A local run never reached the trim's threshold, and its loops waited for an arena in 1 of 12,000 wall-clock samples.
+The next run should give some nodes more arenas through `GLIBC_TUNABLES`.
