@@ -53,6 +53,7 @@ final class FramePump {
   private @Nullable LinkFrameEncoder encoder;
 
   private long lastFrameNanos;
+  private long lastFrameEndNanos;
   private boolean encoding;
   private boolean timerScheduled;
   private long timerDueNanos;
@@ -73,6 +74,7 @@ final class FramePump {
     this.ratios = ratios;
     this.owner = owner;
     lastFrameNanos = node.clock().getNanoTime() - BATCH_NANOS;
+    lastFrameEndNanos = lastFrameNanos;
   }
 
   OutboundConnection getConnection() {
@@ -128,6 +130,7 @@ final class FramePump {
       return;
     }
     lastFrameNanos = nowNanos;
+    planner.recordIdleTime(nowNanos - lastFrameEndNanos);
     encoding = true;
     PacketQueue.Batch batch = queue.removeBatch(plan.maxBytes());
     Bottleneck bottleneck = owner.getBottleneck(batch);
@@ -161,6 +164,7 @@ final class FramePump {
         .execute(
             () -> {
               encoding = false;
+              lastFrameEndNanos = node.clock().getNanoTime();
               if (!closed) {
                 planner.recordFrame(effort, batch.getBytes(), elapsedNanos);
                 ratios.recordFrame(batch, frame.bytes().length);

@@ -5,7 +5,8 @@ import io.headwater.link.compression.Effort;
 /**
  * Chooses the effort and size of frames from the rates of the link and the encoder. {@link
  * Effort#MAXIMUM} gets only the time that the link needs anyway for frames already encoded, so a
- * slow encoder mixes efforts. One that is busy while the link is not uses {@link Effort#MINIMUM}.
+ * slow encoder mixes efforts. One that is hardly ever idle while the link is uses {@link
+ * Effort#MINIMUM}.
  */
 public final class FramePlanner {
   /** The next frame; {@code maxBytes} is uncompressed. */
@@ -25,7 +26,16 @@ public final class FramePlanner {
 
   private static final double BUSY_FRAME_SECONDS = 2 * FRAME_SECONDS / 3;
 
+  /**
+   * Repairs arrive in bursts, so long frames alone do not make the encoder the bottleneck. {@link
+   * Effort#MINIMUM} doubles the bytes of a record, on a link that other nodes may need.
+   */
+  private static final double MAX_IDLE_PER_BUSY_TIME = 0.2;
+
+  private static final double MAX_IDLE_SAMPLE_SECONDS = 8 * FRAME_SECONDS;
+
   private double meanFrameSeconds;
+  private double meanIdleSeconds;
   private double fastBytesPerSecond = 100e6;
   private double maximumBytesPerSecond = 5e6;
 
@@ -47,14 +57,21 @@ public final class FramePlanner {
       }
       maximumBytesPerSecond *= RECOVERY_PER_SKIPPED_FRAME;
     }
-    Effort effort =
-        !linkLimited && meanFrameSeconds > BUSY_FRAME_SECONDS ? Effort.MINIMUM : Effort.FAST;
+    boolean busy =
+        meanFrameSeconds > BUSY_FRAME_SECONDS
+            && meanIdleSeconds < MAX_IDLE_PER_BUSY_TIME * meanFrameSeconds;
+    Effort effort = !linkLimited && busy ? Effort.MINIMUM : Effort.FAST;
     return createPlan(effort, limitToEncoder(linkBytesPerSecond) * FRAME_SECONDS);
   }
 
   /** Returns the lower of {@code linkBytesPerSecond} and the encoder's highest rate. */
   public double limitToEncoder(double linkBytesPerSecond) {
     return Math.min(linkBytesPerSecond, fastBytesPerSecond);
+  }
+
+  /** Records the time from the end of one frame until the start of the next. */
+  public void recordIdleTime(long idleNanos) {
+    meanIdleSeconds += (Math.min(idleNanos / 1e9, MAX_IDLE_SAMPLE_SECONDS) - meanIdleSeconds) / 16;
   }
 
   /** Records that the encoder took {@code elapsedNanos}, waits for the CPU included. */

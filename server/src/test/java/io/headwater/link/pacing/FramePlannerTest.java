@@ -51,6 +51,21 @@ class FramePlannerTest {
   }
 
   @Test
+  void burstsOfLongFramesKeepTheModelsWhileTheEncoderHasIdleTime() {
+    for (int frame = 0; frame < 200; frame++) {
+      planner.recordIdleTime(frame % 5 == 0 ? 100_000_000 : 0);
+      planner.recordFrame(Effort.FAST, 100_000, 30_000_000);
+      assertThat(planFrame(0, 1000).effort()).isEqualTo(Effort.FAST);
+    }
+
+    for (int frame = 0; frame < 30; frame++) {
+      planner.recordIdleTime(0);
+      planner.recordFrame(Effort.FAST, 100_000, 30_000_000);
+    }
+    assertThat(planFrame(0, 1000).effort()).isEqualTo(Effort.MINIMUM);
+  }
+
+  @Test
   void retriesMaximumAfterSlowMeasurement() {
     measureMaximumAtOneMegabytePerSecond();
     int skippedCount = 0;
