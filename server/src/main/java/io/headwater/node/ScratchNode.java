@@ -39,6 +39,9 @@ record ScratchNode(NodeCore core, ClientMetrics metrics, List<WarmUpClient> clie
   /** The record cache is then smaller than the data, so that some requests miss it. */
   private static final String NODE_MEMORY = "256MiB";
 
+  /** Each pause of the sink overflows this bound, so that the warm-up includes a fullsync. */
+  private static final String QUEUE_BOUND = "512KiB";
+
   private record Site(String name, List<ClusterNode> members) {}
 
   /**
@@ -71,6 +74,7 @@ record ScratchNode(NodeCore core, ClientMetrics metrics, List<WarmUpClient> clie
         text.setString("cluster.site", site.name());
         text.setInteger("cluster.partition_count", PARTITION_COUNT);
         text.setString("replication.initial_source", source.name());
+        text.setString("replication.queue_max_bytes", QUEUE_BOUND);
         text.setString("storage.min_free_bytes", "0B");
         text.setInteger("clients.max_connections", CLIENT_COUNT);
         site.members().forEach(text::addNode);
