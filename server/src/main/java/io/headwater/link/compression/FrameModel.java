@@ -157,7 +157,7 @@ final class FrameModel {
             MAX_SHORT_CONTROL_BYTES + 1,
             Math.min(control.length, MAX_SHORT_CONTROL_BYTES + 1));
     if (length > MAX_SHORT_CONTROL_BYTES) {
-      return content.codeBytes(CONTROL_CONTEXT, budget.allowsDelta(), control);
+      return content.codeBytes(CONTROL_CONTEXT, budget.allowsLongControl(), control);
     }
     int shape = length << 8 | state.controlLength;
     for (int offset = 0; offset < length; offset++) {

@@ -23,10 +23,10 @@ final class WorkBudget {
 
   private long remainingWork = FAST_FRAME_WORK;
 
-  private boolean modelsRecords;
+  private Effort frameEffort = Effort.FAST;
 
   void startFrame(Effort effort) {
-    modelsRecords = effort != Effort.MINIMUM;
+    frameEffort = effort;
     remainingWork =
         switch (effort) {
           case MAXIMUM -> MAX_FRAME_WORK;
@@ -41,11 +41,16 @@ final class WorkBudget {
   }
 
   boolean allowsRecord() {
-    return modelsRecords && remainingWork > 0;
+    return frameEffort != Effort.MINIMUM && remainingWork > 0;
   }
 
   boolean allowsDelta() {
     return remainingWork > -PRIORITY_WORK;
+  }
+
+  /** Long control arrays are mostly checksums, on which the slowest model hardly beats zstd. */
+  boolean allowsLongControl() {
+    return frameEffort == Effort.MAXIMUM && allowsDelta();
   }
 
   boolean allowsKey() {
