@@ -1,5 +1,7 @@
 # The rate of a catch-up
 
+The floors below the minimum rate, the probes and the followers' reports were [removed later](repair-pace.md).
+
 ## Problem
 
 The background rate fell whenever read p99 exceeded 4 ms, to a minimum of 5 to 20 MiB/s. A catch-up raises p99 that far at once, so the minimum was the rate.
