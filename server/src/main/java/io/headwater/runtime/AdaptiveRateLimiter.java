@@ -147,7 +147,13 @@ final class AdaptiveRateLimiter {
 
   private double getMinBytesPerSecond() {
     double remainingShare = 1 - (double) busySampleCount / SLOW_START_SAMPLE_COUNT;
-    return (double) limits.minBytesPerSecond() * Math.pow(INITIAL_SHARE, remainingShare);
+    return (double) limits.minBytesPerSecond() * Math.pow(getInitialShare(), remainingShare);
+  }
+
+  /** A baseline of twice the target leaves no margin that a slow start could keep. */
+  private double getInitialShare() {
+    double excess = (double) baseline.getNanos() / limits.targetReadLatency().toNanos() - 1;
+    return Math.clamp(INITIAL_SHARE + (1 - INITIAL_SHARE) * excess, INITIAL_SHARE, 1);
   }
 
   private void adjustRate(boolean saturated, double usedBytesPerSecond) {

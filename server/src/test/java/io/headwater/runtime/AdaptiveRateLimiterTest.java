@@ -74,6 +74,14 @@ class AdaptiveRateLimiterTest {
   }
 
   @Test
+  void newWorkStartsAtTheMinimumIfReadsAreSlowWithoutIt() {
+    runSeconds(60, 10, false);
+    runSeconds(1, 50, true);
+
+    assertThat(limiter.getBytesPerSecond()).isEqualTo(LIMITS.minBytesPerSecond());
+  }
+
+  @Test
   void newWorkReachesTheMaximumWhileReadsStayFast() {
     runSeconds(60, 2, false);
     runSeconds(4, 2, true);
