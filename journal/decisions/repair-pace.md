@@ -46,6 +46,17 @@ The price: a saturated node no longer yields below `background_min_bytes_per_sec
 
 **The order.** Neither session waits, and the slower one repairs the groups that it has passed at the end. It follows only to a gap that is at least as old as its next one, so repeated overflows starve no group.
 
+## `copy-set` with the first two changes
+
+One run of `bb96d59b` held its load and caught up in about 195 s. Its bytes needed 172 s, because the source had discarded its retained snapshots. Neither change below has been measured on those machines.
+
+| Loss | Cause | Change |
+|---|---|---|
+| The link was 0, 29 and 53% used in the first three periods of 5 s. | The limit rose from 5 to 21 MB/s in 20 s, although read p99 was already 9 to 28 ms before the heal. | The initial share rises from a quarter to all of the minimum as the baseline rises from 4 to 8 ms. |
+| It was 60 to 74% used in the last 40 s. | Two nodes that waited more for CPUs got 18 to 21 Mbit/s, and the fastest 28, despite its lower weight. Alone they sent 35, partly because they compressed less. | A node's weight is the fourth power of its relative backlog, instead of the first. |
+
+In the model of `RepairBacklogTest`, a node that gets half of its share has 7% of its work left when the others finish, and with that power none. The power cannot help a node that only its CPUs limit.
+
 ## Rejected
 
 **Priorities.** They were switched every 2 s in one catch-up, at a source that 2,000 writes/s and the repair saturated on two CPUs.
@@ -63,7 +74,7 @@ It would also starve the live stream's encoder, and on shared CPUs it [lengthens
 **More sharing between sinks.** New records were cached too, and a session did not read a chunk while the other read the same keys. The repair threads took 25.9 s with the first and 26.6 with both, against 26.0 and 26.7.
 Wrong guess: two sessions at the same keys do all work twice. The second sink's remaining cost was not isolated.
 
-**Other shares of the link.** Weights by backlog already work on one shared queue. In `CatchUpScenario nodes=5 partitions=32 writes_per_second=2000 players=30000 cut_seconds=360 queue=1MiB`, with six or seven leaders per node:
+**Other shares of the link.** With equally fast nodes, even linear weights work on one shared queue. In `CatchUpScenario nodes=5 partitions=32 writes_per_second=2000 players=30000 cut_seconds=360 queue=1MiB`, with six or seven leaders per node:
 
 | Rate limit per node, MiB/s | Catch-up; first sink, s | Link use | In the last three seconds |
 |--:|---|--:|---|
@@ -81,4 +92,4 @@ On that link of 125 KB/s an `Open` waits behind packets of 64 KB, and its timeou
 
 - Reads on a saturated node do not keep 10 ms, with or without priorities.
 - Encoding is a third of a repair's cost at the source, and is done once per sink, because each connection has its own models.
-- Beside slow requests, the first 20 s run below the minimum rate. That protects reads from the compiler, and costs a calculated 8 s.
+- If reads were fast before the heal and then slow down, the first 20 s run below the minimum rate. That protects them from the compiler.

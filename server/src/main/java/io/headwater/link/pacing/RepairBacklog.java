@@ -16,6 +16,13 @@ public final class RepairBacklog {
   private static final double MIN_WEIGHT = 0.5;
 
   private static final double MAX_WEIGHT = 4;
+
+  /**
+   * A node that is short of CPU time fills its window irregularly, and gets about half of its
+   * weight's share. With this exponent it then trails by a fifth, instead of by half.
+   */
+  private static final double NODE_WEIGHT_EXPONENT = 4;
+
   private static final long REPORT_TIMEOUT_NANOS = 4 * LinkConfig.TICK_PERIOD.toNanos();
 
   private record Report(double partitionCount, long arrivalNanos) {}
@@ -42,7 +49,7 @@ public final class RepairBacklog {
     Map<Integer, Double> weights = new TreeMap<>(recentFractions);
     recentFractions.clear();
     partitionCount = weights.values().stream().mapToDouble(Double::doubleValue).sum();
-    weights.replaceAll((_, fraction) -> computeWeight(fraction, partitionCount, weights.size()));
+    weights.replaceAll((_, fraction) -> limitWeight(fraction * weights.size() / partitionCount));
     partitionWeights = weights;
     reportsByNode
         .values()
@@ -63,10 +70,12 @@ public final class RepairBacklog {
       return idleWeight;
     }
     double otherCount = reportsByNode.values().stream().mapToDouble(Report::partitionCount).sum();
-    return computeWeight(partitionCount, partitionCount + otherCount, 1 + reportsByNode.size());
+    double relativeBacklog =
+        partitionCount * (1 + reportsByNode.size()) / (partitionCount + otherCount);
+    return limitWeight(StrictMath.pow(relativeBacklog, NODE_WEIGHT_EXPONENT));
   }
 
-  private static double computeWeight(double backlog, double totalBacklog, int senderCount) {
-    return Math.clamp(backlog * senderCount / totalBacklog, MIN_WEIGHT, MAX_WEIGHT);
+  private static double limitWeight(double weight) {
+    return Math.clamp(weight, MIN_WEIGHT, MAX_WEIGHT);
   }
 }
