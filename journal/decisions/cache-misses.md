@@ -36,8 +36,6 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
 | The cache keeps the frame that the store has read. CPU µs per miss in a pair, with three kinds of pool | 381; 366; 397 | 331; 321; 360 |
 | A write first looks its keys up in memory, and only its slot group waits for the disk. Read calls/s of the workers in a pair at 3,750 writes/s | 48; 81; 88 | 18; 22; 20 |
 | The same, cores of the workers and prefetch threads | 0.326; 0.318; 0.325 | 0.351; 0.310; 0.322 |
-| A spare thread replaces a waiting worker. A cached `SET` beside scripts that miss in six other partitions, with 2 workers and reads of 4 ms: p50; p99, ms | 16.1; 50 | 2.0; 9.2 |
-| The same, scripts/s | 292 | 688 |
 | Each uncached read is a task. A pipeline of 64 `GET`s on 8 partitions, with reads of 4 ms: p50, ms | 66 | 31 |
 
 - **The lookup in memory** is RocksDB's block cache tier, which replaces the heuristic. Its result, an absence or metadata, stays in the probation ring until the write is applied. It saves no CPU time:
@@ -45,7 +43,7 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
   **Its cost in memory**, in pairs of pipelined `SET`s: new keys took 34.4, 31.3 and 31.5 instead of 30.9, 28.8 and 29.3 µs, and cached keys 25.8, 20.2 and 23.4 instead of 25.7, 20.1 and 22.1.
 - **Order.** Clients rely on the order of one slot. A mask of slot groups is free to compute, and with 256 partitions a group is one slot.
   Suspending inside `WritePipeline` would save a cache probe, but a resumed operation would have to be ordered with those that wait there, large ones included.
-- **Spare threads** cover every wait in one place, `WorkerPool.callBlocking`. Making each of those callers asynchronous would add a continuation to every one. The waiting partition itself still waits.
+- **Spare threads** replace a worker that waits for a checkpoint or the throttle, in `WorkerPool.runBlocking`. The waiting partition itself still waits. Only the pool's test shows that; no throttled node was measured.
   There are at most 32, because each may hold a batch on the heap.
 - **A task per read** costs about 15% more sleeps of the read pool, as compared across two runs.
 
@@ -57,6 +55,22 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
 | `ForkJoinPool` | 4 to 12% more per miss |
 | Huge pages for all of `malloc` on a small node | 0 to 3% per miss |
 | Huge pages for the record cache alone | 3 to 6% of the workers' time in a pair whose data differed as much |
+
+### Spare threads for reads
+
+The commit "Replace a partition worker while it waits for the disk" also covered every RocksDB call. With 2 workers and reads of 4 ms, a cached `SET` beside scripts that miss in six other partitions
+took 2.0 instead of 16.1 ms at the median and 9.2 instead of 50 at p99, and the scripts ran at 688 instead of 292 per second.
+
+It made `status` and `/readyz` wrong in an overload. They count a partition as leaderless if its current task outlasts 800 ms. On a node of 600 MiB with reads of 8 ms and 2,048 commands in flight,
+14 workers were reading keys for writes, probably because the cache had evicted them since their prefetch. These are single runs on saturated CPUs:
+
+| Build | Of 15 reports, those with a leaderless partition |
+|---|--:|
+| Spare threads for reads | 15; 2 |
+| The same, and a second prefetch before each entry | 1 |
+| No spare threads | 0 |
+
+The second prefetch also exceeded the reads that `KeyCountBoundTest` allows. So reads have no spare threads until `status` takes leadership from Raft, or a prefetched record is pinned until its write.
 
 ## Hit rate
 
@@ -95,6 +109,7 @@ Four fifths of their time in `pread` were for records, so the block cache holds 
 
 ## What stands in the way
 
-- Probing the runs and their indexes is a third of a miss on the machines. Of that, the table cache is 3 to 5 points, and it disappears with a limit of 8,000 open files per replica.
+- Probing the runs and their indexes is a third of a miss on the machines. Of that, the table cache is 3 to 5 points, and 14 in a source's catch-up, where over half of it reopened files. It disappears with a limit of 8,000 open files per replica.
 - Hits on compressed entries take 5% of a node's CPU time, because a write decompresses the previous record for its delta.
 - A new leader starts with an empty cache.
+- Reads that no prefetch covers still hold a shared worker: evicted keys, the expiry index, the purge of tombstones, pages, a script's undeclared keys, and a follower's rebase of a record above 64 KiB.

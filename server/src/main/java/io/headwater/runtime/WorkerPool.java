@@ -10,7 +10,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * one batch per interval. One worker runs that batch, and another joins only if a scheduler has
  * waited for half an interval. Otherwise each scheduler with tasks gets a worker at once.
  *
- * <p>A task that waits in {@link #callBlocking} holds only its own scheduler. A spare thread
+ * <p>A task that waits in {@link #runBlocking} holds only its own scheduler. A spare thread
  * replaces its worker (journal/decisions/cache-misses.md).
  *
  * <p>The tasks of {@link Scheduler#getPriorityView} need no worker. They wait only for the current
@@ -110,30 +109,21 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   }
 
   /**
-   * Returns the result of {@code call}, which may wait for a disk. On a worker of any pool, other
+   * Runs {@code action}, which waits for other threads or a delay. On a worker of any pool, other
    * schedulers get another thread meanwhile. Calls may be nested.
    */
-  public static <T extends @Nullable Object> T callBlocking(Supplier<T> call) {
+  public static void runBlocking(Runnable action) {
     Worker worker = CURRENT_WORKER.get();
     if (worker == null || worker.blocked) {
-      return call.get();
+      action.run();
+      return;
     }
     worker.beginBlocking();
     try {
-      return call.get();
+      action.run();
     } finally {
       worker.endBlocking();
     }
-  }
-
-  /** See {@link #callBlocking}. */
-  public static void runBlocking(Runnable action) {
-    var _ =
-        callBlocking(
-            () -> {
-              action.run();
-              return true;
-            });
   }
 
   /** Returns a new scheduler. Its tasks run one at a time, but not always on the same thread. */

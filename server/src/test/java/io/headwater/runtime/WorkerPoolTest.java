@@ -116,7 +116,7 @@ class WorkerPoolTest {
   @Test
   void spareWorkersRunNothingWithoutABlockingCall() throws Exception {
     var returned = new CompletableFuture<Boolean>();
-    pool.createScheduler().execute(() -> returned.complete(WorkerPool.callBlocking(() -> true)));
+    pool.createScheduler().execute(() -> WorkerPool.runBlocking(() -> returned.complete(true)));
     assertThat(returned.get(20, SECONDS)).isTrue();
     blockWorkers(3);
 

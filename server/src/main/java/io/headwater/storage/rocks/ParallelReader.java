@@ -1,6 +1,5 @@
 package io.headwater.storage.rocks;
 
-import io.headwater.runtime.WorkerPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -105,7 +104,7 @@ final class ParallelReader implements AutoCloseable {
       startWorkers(Math.min(MAX_THREADS_PER_BATCH, unfinishedCount.get()) - 1);
       runRemainingReads();
       try {
-        WorkerPool.runBlocking(completion::join);
+        completion.join();
       } catch (CompletionException exception) {
         throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
       }

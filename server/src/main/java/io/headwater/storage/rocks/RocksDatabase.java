@@ -1,6 +1,5 @@
 package io.headwater.storage.rocks;
 
-import io.headwater.runtime.WorkerPool;
 import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine.Snapshot;
@@ -194,7 +193,7 @@ final class RocksDatabase implements Snapshot {
     if (family == Family.RECORDS) {
       throw new MemoryView.UncachedRowException();
     }
-    return this.<byte @Nullable []>callInMemory(
+    return this.<byte @Nullable []>callDatabase(
         () -> {
           try {
             return readValue(family, memoryReadOptions, key);
@@ -386,11 +385,6 @@ final class RocksDatabase implements Snapshot {
 
   /** Runs {@code call} unless the database is closed, and translates its exception. */
   <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
-    return WorkerPool.<T>callBlocking(() -> callInMemory(call));
-  }
-
-  /** Like {@link #callDatabase}, for a {@code call} that needs no disk. */
-  private <T extends @Nullable Object> T callInMemory(NativeCall<T> call) {
     long stamp = closeLock.readLock();
     try {
       if (closed) {
