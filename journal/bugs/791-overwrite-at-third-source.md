@@ -10,10 +10,14 @@
 | Refuse `--overwrite` of a changed key after any change of source | Rejected. That is the command's only use. |
 | Copy the rows to the source when `--overwrite` needs them | Chosen. |
 
-- **Fix.** If another site has been the source since the incident, the command first copies all sites' rows to the current source (`RepeatedWriteTransfer`), whose check is unchanged.
+- **Fix.** The command first copies all sites' rows to the current source (`RepeatedWriteTransfer`), whose check is unchanged.
   A source writes each row atomically with its write, so the earlier sources must answer; the command fails otherwise. If such a site is removed or emptied, the row of the site that ran `apply` stands in for it.
   So it does if only the first source after the incident is silent, which never held those writes. Requiring that site too refused the command after an ordinary second failover, as `QuarantineTest` showed.
 - **Tests.** `LostWriteOrderTest.repeatsWritesThatTwoSitesListOnceAtASourceThatHasNotAppliedThem` and `overwriteAwaitsTheEarlierSourceOrTheSiteThatHasAppliedTheWrite` failed before. So did the same case on real processes.
   A group whose reply was lost before a switchover ([bug 71](071-group-applied-twice.md)) now counts as applied; its test expects the refusal only once the earlier source is removed.
-- **Cost.** Two new calls between sites, from cluster version 2, and two round trips per 512 rows of a partition. `--overwrite` can fail while an earlier source is unreachable.
-- **Limit.** No row is found if that source is gone or silent and the site that ran `apply` never got its reply, or if both are gone.
+- **Gaps in the first fix,** found by an independent model that tested it on real processes, each with a test in `LostWriteOrderTest` that failed before:
+  - A sink lists all transactions of a slot as one group, and the source skipped a group only if all its writes had rows. It now refuses a group of which some have. Writing the rest could tear a transaction.
+  - The rows were copied only after a change of source, but a source deletes them while the listing site is removed. They are now always copied.
+  - The first source could stay silent although the site that ran `apply` was removed. It must now answer if any former source is removed.
+- **Cost.** An unreachable site delays `--overwrite` by 10 s. Two new calls between sites, from cluster version 2, and two round trips per 512 rows of a partition. `--overwrite` can fail while an earlier source is unreachable.
+- **Limit.** No row is found if that source is gone or silent and the site that ran `apply` never got its reply, or if that site is removed, has never been a source, and the source of that time is silent or has deleted the row.

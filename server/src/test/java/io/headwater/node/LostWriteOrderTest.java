@@ -6,6 +6,7 @@ import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.config.Address;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.storage.PartitionStore;
 import java.util.List;
@@ -86,6 +87,43 @@ class LostWriteOrderTest {
         .allSatisfy(key -> assertThat(fourSites.readKeys("c", key)).containsExactly("30"));
   }
 
+  /** A sink lists all transactions of a slot as one group. */
+  @Test
+  void refusesToOverwriteAGroupOfWhichAPartHasBeenRepeated() {
+    sites.cutSites("b");
+    sites.writeKeys("a", "{t}coins=100", "{t}items=1");
+    sites.writeKeys("a", "{t}name=lost", "{t}level=lost");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "{t}name=new");
+    sites.healLinks("b");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(2, 2, 0, 0));
+    sites.writeKeys("b", "{t}coins=30");
+    sites.runForSeconds(10);
+
+    assertThat(overwriteAtSiteC(sites)).isEqualTo(new ApplyResult(0, 0, 4, 0));
+    assertThat(sites.readKeys("b", "{t}coins", "{t}name")).containsExactly("30", "new");
+  }
+
+  @Test
+  void repeatsAWriteOnceThatASiteListsAfterItWasAddedAgain() {
+    sites.cutSites("b");
+    sites.writeKeys("a", "coins=100");
+    sites.promoteIsolatedSite("b");
+    sites.healLinksExcept("c");
+    sites.removeSink("b", "c");
+    assertThat(sites.applyWrites(DEFAULT, false)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    sites.runForSeconds(5);
+    sites.writeKeys("b", "coins=30");
+    sites.deployment.network.healAll();
+    Address address = Address.parse(sites.deployment.configs.addresses().apply("c-1/link"));
+    sites.deployment.awaitResult(
+        sites.deployment.getOperations("b-1").getMembership().addSink("c", List.of(address)));
+    sites.waitUntilStreaming("b");
+
+    assertThat(overwriteAtSiteC(sites)).isEqualTo(new ApplyResult(1, 0, 0, 0));
+    assertThat(sites.readKeys("b", "coins")).containsExactly("30");
+  }
+
   @Test
   void overwriteAwaitsTheEarlierSourceOrTheSiteThatHasAppliedTheWrite() {
     TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(List.of("coins"));
@@ -97,6 +135,16 @@ class LostWriteOrderTest {
 
     assertThat(overwriteAtSiteC(fourSites)).isEqualTo(new ApplyResult(1, 0, 0, 0));
     assertThat(fourSites.readKeys("c", "coins")).containsExactly("30");
+  }
+
+  @Test
+  void overwriteAwaitsTheEarlierSourceIfTheSiteThatHasAppliedTheWriteIsRemoved() {
+    TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(List.of("coins"));
+    fourSites.removeSink("d", "a");
+    fourSites.cutSites("b");
+
+    assertThatThrownBy(() -> overwriteAtSiteC(fourSites)).hasMessageContaining("b does not answer");
+    assertThat(fourSites.readKeys("d", "coins")).containsExactly("30");
   }
 
   /**

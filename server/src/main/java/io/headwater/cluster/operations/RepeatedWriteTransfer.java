@@ -64,9 +64,7 @@ final class RepeatedWriteTransfer {
         (partition, request) -> controls.apply(partition).addRepeatedWrites(request.page));
   }
 
-  /**
-   * Does nothing unless another site has been the source since the incident of {@code selection}.
-   */
+  /** Even an unchanged source has deleted its rows if the asking site was removed meanwhile. */
   CompletableFuture<Void> copyRows(WriteSelection selection) {
     SiteMetadata document = context.getDocument();
     String source = document.sourceSite();
@@ -75,25 +73,32 @@ final class RepeatedWriteTransfer {
             .filter(record -> followsIncident(document, record, selection))
             .map(EpochRecord::sourceSite)
             .toList();
-    if (laterSources.stream().allMatch(source::equals)
-        || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
+    if (laterSources.isEmpty() || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
       return CompletableFuture.allOf();
     }
+    boolean formerSourceRemoved =
+        document.epochs().listActiveEpochs().stream()
+            .map(EpochRecord::sourceSite)
+            .anyMatch(
+                site ->
+                    !site.equals(context.getSiteName())
+                        && !document.listRemoteSites().contains(site));
     var transfer = new Transfer(source, new TreeSet<>());
     return CompletableFuture.allOf(
             Stream.concat(Stream.of(context.getSiteName()), document.listRemoteSites().stream())
                 .filter(site -> !site.equals(source))
                 .map(site -> copySite(transfer, site))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> requireAnswers(transfer.silentSites, laterSources));
+        .thenRun(() -> requireAnswers(transfer.silentSites, laterSources, formerSourceRemoved));
   }
 
   /**
    * The first of {@code laterSources} never held the lost writes. So another site has run each
-   * apply there, and its rows stand in for those of that source.
+   * apply there, and its rows stand in for those of that source, unless it is removed.
    */
-  private static void requireAnswers(Set<String> silentSites, List<String> laterSources) {
-    if (silentSites.equals(Set.of(laterSources.getFirst()))) {
+  private static void requireAnswers(
+      Set<String> silentSites, List<String> laterSources, boolean formerSourceRemoved) {
+    if (!formerSourceRemoved && silentSites.equals(Set.of(laterSources.getFirst()))) {
       return;
     }
     for (String site : silentSites) {

@@ -120,8 +120,9 @@ public final class LostWriteReceiver {
     for (int index = 0; index < groups.size(); index++) {
       RestoreGroup group = groups.get(index);
       List<Statement> writes = statements.subList(start, start + group.writeCount());
-      appliedGroups.set(index, applyGroup(restore, group, writes));
-      unconfirmedGroups.set(index, isUnconfirmed(group));
+      boolean refused = restore.overwrite() && isPartlyRepeated(writes);
+      appliedGroups.set(index, !refused && applyGroup(restore, group, writes));
+      unconfirmedGroups.set(index, refused || isUnconfirmed(group));
       start += group.writeCount();
     }
     var result =
@@ -131,6 +132,13 @@ public final class LostWriteReceiver {
             unconfirmedGroups,
             context.getPendingState().getState().position());
     context.getEntryBuilder().commitEntry(() -> reply.accept(result));
+  }
+
+  /** Another site may list some of {@code writes} as a group of their own. */
+  private boolean isPartlyRepeated(List<Statement> writes) {
+    long repeatedCount =
+        writes.stream().filter(write -> RepeatedWrites.containsWrite(context, write)).count();
+    return repeatedCount > 0 && repeatedCount < writes.size();
   }
 
   /** Returns whether {@code group}, which has {@code writes}, has taken effect, now or earlier. */
