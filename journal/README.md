@@ -38,6 +38,9 @@ Entries with one of these marks concern a design that has been deleted:
 - [Commands on large values](decisions/large-values.md)
 - [Applying every accepted write within any node's heap](decisions/heap-bounds.md)
 - [One budget for disk space](decisions/disk-budget.md)
+- [Cache misses, and workers that wait for the disk](decisions/cache-misses.md)
+- [The queue that nobody reads](decisions/unread-queue.md)
+- [What a sink writes in a catch-up](decisions/sink-write-cost.md)
 
 ### Replication within a site
 
@@ -73,6 +76,9 @@ Entries with one of these marks concern a design that has been deleted:
 - [Cold start: a warm-up on scratch sites](decisions/cold-start.md)
 - [Overload by clients](decisions/client-overload.md)
 - [Admission by queueing time](decisions/admission-by-queueing-time.md)
+- [Garbage collection](decisions/garbage-collection.md)
+- [Leaders move by predicted utilization](decisions/leader-utilization.md)
+- [The pace of a repair, and its cost per key](decisions/repair-pace.md)
 
 ### Clients
 
@@ -538,8 +544,14 @@ Entries with one of these marks concern a design that has been deleted:
 - [639: a moved partition that lost all replicas could not be created again](bugs/639-moved-partition-lost.md)
 - [640: `/readyz` passed during a refill](bugs/640-readyz-during-refill.md)
 - [641: signals that fell under overload, and exceptions that futures discarded](bugs/641-signals-and-futures.md)
+- [650: fullsync sent whole values after a second cut, or beside a paused sink](bugs/650-repairs-sent-whole.md)
+- [651: the fullsync of one large slot was quadratic](bugs/651-large-slot-quadratic.md)
 - [660: one command's refusal failed others](bugs/660-refusal-fails-other-commands.md)
 - [661: a source without a lease refused reads that met an expired key](bugs/661-read-without-lease.md)
+- [664: an emptied sink needed commands that nothing named, and an interrupted `sink remove` left a pause](bugs/664-emptied-sink-and-interrupted-removal.md)
+- [665: after a power loss of the source, `lag_seconds` is 57 years (open)](bugs/665-unknown-lag-after-reboot.md)
+- [667, in part: a wrong time remaining after a second cut](bugs/667-progress-after-second-cut.md)
+- [668: two value formats missed their link cost](bugs/668-gzip-levels-and-numbered-keys.md)
 - [690: a move erased the only copies of a partition whose disks were unmounted](bugs/690-move-of-empty-group.md)
 - [691: one zone held half of the metadata voters](bugs/691-metadata-voters-of-one-zone.md)
 - [692: an emptied node never found its site after all nodes of its file had left](bugs/692-emptied-added-node.md)
@@ -565,6 +577,16 @@ Entries with one of these marks concern a design that has been deleted:
 - [744: `import` missed a failover of a standalone origin](bugs/744-import-ignores-role.md)
 - [745: `WAIT` at a cut-off former source confirmed a write that changed no byte](bugs/745-wait-for-unchanged-write.md)
 - [746: `WAIT` counted a sink that refused the written key](bugs/746-wait-counts-quarantined-sink.md)
+- [760: listing the lost writes of one large slot was quadratic](bugs/760-lost-writes-of-large-slot.md)
+- [765: a hung read stopped a sink's partition without a handover](bugs/765-hung-prefetch-at-a-sink.md)
+- [775: a saturated node kept its leaders beside idle peers](bugs/775-saturated-node-keeps-leaders.md)
+- [790: a window was final beside a removed source that still accepted writes](bugs/790-final-window-beside-removed-source.md)
+- [791: `lost-writes apply --overwrite` repeated a write that an earlier source had repeated](bugs/791-overwrite-at-third-source.md)
+- [800: a former source answered outdated reads after a pause of 2 to 5 s](bugs/800-read-after-short-pause.md)
+- [801: `WAIT` at a sink counted a promoted site for a write that changed no byte](bugs/801-wait-at-sink-for-unchanged-write.md)
+- [802: a synchronous write that changed no byte was acknowledged without any sink](bugs/802-unchanged-synchronous-write.md)
+- [803: a new leader showed a write that one of two required sinks had](bugs/803-write-confirmed-as-fork.md)
+- [804: a former source answered a read after a pause of its followers](bugs/804-outage-starts-late.md)
 - [A node's start could delete its log archive](bugs/archive-deleted-at-start.md)
 - [An added node assumed that its replicas had other copies](bugs/assumed-replication-factor.md)
 - [`backup list` listed nothing if one manifest was damaged](bugs/backup-list-damaged-manifest.md)
