@@ -32,6 +32,12 @@ Cells are per write at the source, in the last 90 s of the cut. One run each on 
 
 The gain grows with the cut, since a deeper queue is rewritten more often. What else grows in a cut is small: per write, 3 bytes of the tombstone index and 27 of the index of recent changes reach the store, the latter in steady load too.
 
+On the machines of `copy-set`, all backlogs were dropped 132 s into the cut. Yet after 13 minutes a node wrote 70 to 77 MB/s, against 45 before the cut. So the premise was partly wrong: the rise was not all the queue's.
+
+- **Patches age.** They are empty after a preload, and reach about 430 bytes within minutes, with or without a cut ([store-cost.md](store-cost.md#copies-and-merges)). The model of an aged partition writes more than those machines did.
+- **The retained snapshot costs no writes.** That model wrote 1,920 table bytes per write with an open snapshot, and 1,867 without, which is within its variation.
+  The snapshot is what `node_queue_bytes` still shows, growing by 4.6 MB/s: the uncompressed size of the deleted records, which stay in their files.
+
 ## Storing the queue without compaction
 
 A backlog that will be replayed still costs its compactions. `ScaleModelBenchmark` with one partition of `copy-set` and a cut of 2.7 million writes, in a simultaneous pair:
