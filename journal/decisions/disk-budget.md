@@ -32,6 +32,11 @@ and a counter would not survive a restart. For the same reason, overwritten byte
 The bounds apply to a node's totals, and take the excess from the largest partitions. Equal shares were built first, and [purged tombstones that freed nothing](../bugs/722-full-disk-purges-few-tombstones.md).
 An export is ended only while space is low, because deleting its hard links frees their space at once. A [full sink](../bugs/625-full-sink.md) and a [move](../bugs/720-repair-fills-disks.md) use the same number.
 
+**The retained snapshot counts at its size on the disk.** At first it counted uncompressed, as it does toward `queue_max_bytes`. So 19 minutes into the cut of `copy-set`, two thirds of the source's snapshots were discarded at 7.9 GB per node,
+with 8 GB free, and the repair lost its bases. RocksDB does not tell what a snapshot pins. The estimate is the partition's ratio of file bytes to record bytes when the snapshot opens, which was 0.5 there.
+A later ratio would count the pinned rows themselves as poor compression. It is at least a quarter, in case the overwritten records compress less than the others.
+A low estimate only shortens the margin, since the spare space is measured. The configured bound still counts uncompressed bytes, so it remains exact.
+
 ## Limits
 
 - A full minority still takes entries until it has no byte left. Refusing them would keep its reserve, but it could then not reach the later deletes either.

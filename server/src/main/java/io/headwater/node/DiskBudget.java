@@ -92,7 +92,11 @@ final class DiskBudget {
       int localNodeId,
       IntFunction<@Nullable Long> spareBytesByNode) {
     long localSpareBytes = getSpareBytes();
-    var queues = new Usage(replicas.values().stream().mapToLong(HostedReplica::getQueueBytes));
+    var queues =
+        new Usage(
+            replicas.values().stream()
+                .mapToLong(
+                    replica -> Math.max(0, replica.getQueueBytes() - getSavingBytes(replica))));
     var tombstones =
         new Usage(
             replicas.values().stream()
@@ -106,21 +110,30 @@ final class DiskBudget {
                     localSpareBytes,
                     nodeId -> nodeId == localNodeId ? null : spareBytesByNode.apply(nodeId),
                     queues,
+                    getSavingBytes(replica),
                     tombstones)));
     if (++updateCount % UPDATES_PER_RECLAIM == 0) {
       store.reclaimSpace(localSpareBytes, minFreeBytes);
     }
   }
 
+  private static long getSavingBytes(HostedReplica replica) {
+    return replica.getReplica().getRetainedSnapshot().getCompressionSavingBytes();
+  }
+
   /**
    * Fullsync replaces a queue, so the fullest disk bounds it. Nothing replaces the tombstones that
    * lost writes need, so they may use half of the reserve, and a minority does not remove them.
+   *
+   * @param queues their sizes on the disk
+   * @param savingBytes what the partition counts toward the bound of its queue beyond that size
    */
   private Limits computeLimits(
       List<Integer> voters,
       long localSpareBytes,
       IntFunction<@Nullable Long> spareBytesByPeer,
       Usage queues,
+      long savingBytes,
       Usage tombstones) {
     List<Long> descendingBytes =
         Stream.concat(
@@ -134,7 +147,8 @@ final class DiskBudget {
     return new Limits(
         majorityBytes < 0,
         configuredBounds.withDiskLimits(
-            queues.computeBound(descendingBytes.getLast()),
+            Math.min(queues.computeBound(descendingBytes.getLast()), Long.MAX_VALUE - savingBytes)
+                + savingBytes,
             tombstones.computeBound(Math.max(minFreeBytes / 2, requiredDiskBytes)),
             Math.clamp(1 + (double) requiredDiskBytes / Math.max(1, minFreeBytes), 0, 1)));
   }

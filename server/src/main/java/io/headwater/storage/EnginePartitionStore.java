@@ -210,6 +210,12 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public double estimateCompressionRatio() {
+    long fileBytes = engine.getFileBytes();
+    return fileBytes == 0 ? 1 : (double) fileBytes / Math.max(1, estimateLiveBytes());
+  }
+
+  @Override
   public EnginePartitionSnapshot openSnapshot() {
     return new EnginePartitionSnapshot(buffer.openSnapshot(), keyRows, scheduler);
   }

@@ -62,6 +62,12 @@ public interface PartitionStore extends PartitionView {
   /** Returns the approximate space that tombstones take. Thread-safe. */
   long getTombstoneBytes();
 
+  /**
+   * Returns the bytes of the files per uncompressed byte of the records, or 1 without files.
+   * Obsolete rows and the tables raise it. Does not block.
+   */
+  double estimateCompressionRatio();
+
   /** Visits the keys after {@code start} that expire by {@code timeMillis}, with their times. */
   void scanExpiredKeys(ExpiryPosition start, long timeMillis, BiPredicate<Key, Long> visitor);
 

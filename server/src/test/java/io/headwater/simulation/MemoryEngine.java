@@ -100,6 +100,7 @@ public final class MemoryEngine implements Engine {
   private Image imported;
   private Image retained = Image.EMPTY;
   private volatile boolean unreadable;
+  private volatile long fileBytes;
   private int openSnapshotCount;
   private boolean readingFromDevice;
   private boolean prefetchesBlocked;
@@ -147,6 +148,15 @@ public final class MemoryEngine implements Engine {
     current = current.flipBit(family, rowKey, bitSelector);
     durable = durable.flipBit(family, rowKey, bitSelector);
     return true;
+  }
+
+  public void setFileBytes(long byteCount) {
+    fileBytes = byteCount;
+  }
+
+  @Override
+  public long getFileBytes() {
+    return fileBytes;
   }
 
   /** Makes point reads fail, as with {@code EIO}. */

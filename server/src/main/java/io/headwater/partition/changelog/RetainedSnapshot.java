@@ -50,6 +50,9 @@ public final class RetainedSnapshot {
   /** Far above 1, because a key that changed after the snapshot and is confirmed is sent whole. */
   private static final long MAX_UNCONFIRMED_PER_PASSED_CHANGE = 32;
 
+  /** The overwritten records may compress less than the others, or may not be in a file yet. */
+  private static final double MIN_COMPRESSION_RATIO = 0.25;
+
   private final PartitionStore store;
   private final LongSupplier maxBytes;
   private @Nullable Lease lease;
@@ -57,7 +60,12 @@ public final class RetainedSnapshot {
   private long retainedBytes;
   private long changeCount;
   private long rewriteCount;
+
+  /** From before the snapshot, whose retained rows would count as poor compression. */
+  private double compressionRatio = 1;
+
   private volatile long bytesWithQueue;
+  private volatile long compressionSavingBytes;
 
   /** {@code maxBytes} bounds the snapshot and the queue together; 0 permits no snapshot. */
   public RetainedSnapshot(PartitionStore store, LongSupplier maxBytes) {
@@ -81,6 +89,14 @@ public final class RetainedSnapshot {
   /** Returns what counts toward the bound of the queue. Any thread may call this method. */
   public long getBytesWithQueue() {
     return bytesWithQueue;
+  }
+
+  /**
+   * Returns about how much less than {@link #getBytesWithQueue} the disk holds, because the
+   * retained records are compressed there. Any thread may call this method.
+   */
+  public long getCompressionSavingBytes() {
+    return compressionSavingBytes;
   }
 
   public boolean isPresent() {
@@ -132,6 +148,7 @@ public final class RetainedSnapshot {
       }
     }
     bytesWithQueue = retainedBytes + state.getQueueBytes();
+    compressionSavingBytes = (long) ((1 - compressionRatio) * retainedBytes);
   }
 
   /**
@@ -161,6 +178,7 @@ public final class RetainedSnapshot {
     discardSnapshot();
     lease = new Lease(store.openSnapshot(), state.position());
     position = state.position();
+    compressionRatio = Math.clamp(store.estimateCompressionRatio(), MIN_COMPRESSION_RATIO, 1);
   }
 
   public void discardSnapshot() {
