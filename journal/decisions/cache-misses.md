@@ -43,7 +43,7 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
   **Its cost in memory**, in pairs of pipelined `SET`s: new keys took 34.4, 31.3 and 31.5 instead of 30.9, 28.8 and 29.3 µs, and cached keys 25.8, 20.2 and 23.4 instead of 25.7, 20.1 and 22.1.
 - **Order.** Clients rely on the order of one slot. A mask of slot groups is free to compute, and with 256 partitions a group is one slot.
   Suspending inside `WritePipeline` would save a cache probe, but a resumed operation would have to be ordered with those that wait there, large ones included.
-- **Spare threads** replace a worker that waits for a checkpoint or the throttle, in `WorkerPool.runBlocking`. The waiting partition itself still waits. Only the pool's test shows that; no throttled node was measured.
+- **Spare threads** replace a worker that the throttle delays, for at most 100 ms, in `WorkerPool.runBlocking`. The waiting partition itself still waits. Only the pool's test shows that; no throttled node was measured.
   There are at most 32, because each may hold a batch on the heap.
 - **A task per read** costs about 15% more sleeps of the read pool, as compared across two runs.
 
@@ -68,9 +68,10 @@ It made `status` and `/readyz` wrong in an overload. They count a partition as l
 |---|--:|
 | Spare threads for reads | 15; 2 |
 | The same, and a second prefetch before each entry | 1 |
+| Spare threads for checkpoints and the throttle | 2; 6 |
 | No spare threads | 0 |
 
-The second prefetch also exceeded the reads that `KeyCountBoundTest` allows. So reads have no spare threads until `status` takes leadership from Raft, or a prefetched record is pinned until its write.
+The second prefetch also exceeded the reads that `KeyCountBoundTest` allows. So reads and checkpoints have no spare threads until `status` takes leadership from Raft, or a prefetched record is pinned until its write.
 
 ## Hit rate
 
@@ -112,4 +113,4 @@ Four fifths of their time in `pread` were for records, so the block cache holds 
 - Probing the runs and their indexes is a third of a miss on the machines. Of that, the table cache is 3 to 5 points, and 14 in a source's catch-up, where over half of it reopened files. It disappears with a limit of 8,000 open files per replica.
 - Hits on compressed entries take 5% of a node's CPU time, because a write decompresses the previous record for its delta.
 - A new leader starts with an empty cache.
-- Reads that no prefetch covers still hold a shared worker: evicted keys, the expiry index, the purge of tombstones, pages, a script's undeclared keys, and a follower's rebase of a record above 64 KiB.
+- A full write buffer still holds a shared worker, and so do reads that no prefetch covers: evicted keys, the expiry index, the purge of tombstones, pages, a script's undeclared keys, and a follower's rebase of a record above 64 KiB.

@@ -1,6 +1,5 @@
 package io.headwater.storage;
 
-import io.headwater.runtime.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -57,7 +56,7 @@ final class Checkpointer {
   void enforceBounds(int changeCount) {
     if (exceedsShares(1)) {
       if (exceedsShares(2)) {
-        WorkerPool.runBlocking(() -> writeCheckpointIfAbove(2));
+        writeCheckpointIfAbove(2);
       } else if (!requested.getAndSet(true)) {
         engine.runInBackground(
             () -> {

@@ -2,6 +2,7 @@ package io.headwater.storage.rocks;
 
 import io.headwater.binary.MalformedDataException;
 import io.headwater.runtime.DurableFiles;
+import io.headwater.runtime.WorkerPool;
 import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.DatabaseExporter;
@@ -195,7 +196,7 @@ final class RocksEngine implements Engine {
   public void throttleCommit(long byteCount) {
     long delayNanos = throttle.chargeBytes(byteCount);
     if (delayNanos > 0) {
-      provider.stallWriter(delayNanos);
+      WorkerPool.runBlocking(() -> provider.stallWriter(delayNanos));
     }
   }
 

@@ -2,7 +2,6 @@ package io.headwater.storage.rocks;
 
 import io.headwater.record.Slots;
 import io.headwater.runtime.DurableFiles;
-import io.headwater.runtime.WorkerPool;
 import io.headwater.storage.CheckpointScheduler;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine;
@@ -286,7 +285,7 @@ public final class RocksEngineProvider implements EngineProvider {
   }
 
   void stallWriter(long delayNanos) {
-    WorkerPool.runBlocking(() -> LockSupport.parkNanos(delayNanos));
+    LockSupport.parkNanos(delayNanos);
     stallNanos.add(delayNanos);
   }
 
