@@ -206,10 +206,12 @@ public final class NodeForwarder implements CrossSiteService {
       return;
     }
     Runnable releaseMemory = () -> account.releaseBytes(heapBytes);
+    long receivedNanos = context.clock().getNanoTime();
     runOnLeader(
         packet.partition(),
         forwarder ->
-            forwarder.receiver.receiveRequest(site, packet, request, factory.get(), releaseMemory),
+            forwarder.receiver.receiveRequest(
+                site, packet, request, receivedNanos, factory.get(), releaseMemory),
         () -> {
           releaseMemory.run();
           refuseRequest(site, packet, Failure.SOURCE_UNAVAILABLE);

@@ -41,11 +41,17 @@ final class RequestReceiver {
     this.logMemory = context.replyBudget().openAccount();
   }
 
-  /** Runs {@code releaseMemory} once it holds neither {@code request} nor its reply. */
+  /**
+   * Runs {@code releaseMemory} once it holds neither {@code request} nor its reply.
+   *
+   * @param receivedNanos when the node received {@code request}, before any wait for the
+   *     partition's thread
+   */
   void receiveRequest(
       String site,
       Packet packet,
       ForwardMessage.Request request,
+      long receivedNanos,
       Function<Arguments, Task> taskFactory,
       Runnable releaseMemory) {
     RequestLog log = findLog(site, packet);
@@ -80,7 +86,7 @@ final class RequestReceiver {
           .service()
           .submitWrites(
               packet.partition(),
-              List.of(new ForwardedOperation(request, taskFactory, replySender)));
+              List.of(new ForwardedOperation(request, receivedNanos, taskFactory, replySender)));
     }
   }
 
@@ -149,8 +155,7 @@ final class RequestReceiver {
     private final ForwardMessage.Request request;
     private final Function<Arguments, Task> taskFactory;
     private final Consumer<ForwardMessage> replySender;
-
-    private final long receivedNanos = context.clock().getNanoTime();
+    private final long receivedNanos;
 
     /**
      * Whether the last run started too late for its reply and changes to reach the sink in time.
@@ -167,9 +172,11 @@ final class RequestReceiver {
 
     ForwardedOperation(
         ForwardMessage.Request request,
+        long receivedNanos,
         Function<Arguments, Task> taskFactory,
         Consumer<ForwardMessage> replySender) {
       this.request = request;
+      this.receivedNanos = receivedNanos;
       this.taskFactory = taskFactory;
       this.replySender = replySender;
     }

@@ -204,6 +204,29 @@ class ForwardedWritesTest {
   }
 
   @Test
+  void waitForThePartitionsThreadCountsTowardHalfOfTheTimeout() {
+    startSites(6, 1);
+    forwardCommands("b", "RPUSH q 1 2 3");
+    var queuedBatch = new ForwardedCommands("LPOP q");
+    var delayed = new AtomicBoolean();
+    getService("a")
+        .acceptForwardedBatches(
+            () ->
+                arguments -> {
+                  if (!delayed.getAndSet(true)) {
+                    // queuedBatch reaches the source while the partition's thread is blocked.
+                    var _ = submitBatch("b", queuedBatch);
+                    sites.simulator.runFor(Duration.ofSeconds(3));
+                  }
+                  return ForwardedCommands.createTask(arguments);
+                });
+
+    assertThat(forwardCommands("b", "LPOP q")).isEqualTo("$1 1");
+    assertThat(sites.awaitResult(queuedBatch.outcome)).isEqualTo("OVERLOADED");
+    assertThat(forwardCommands("b", "LLEN q")).isEqualTo(":2");
+  }
+
+  @Test
   void cutMakesASentWriteUnknownAndRefusesLaterOnesAtOnce() {
     startSites(7, 1);
     sites.simulator.runUntil(
