@@ -46,6 +46,12 @@ final class RepairSender {
    */
   private static final double CHUNK_SECONDS = 0.02;
 
+  /**
+   * Bounds a chunk whose records are all sent whole. Earlier chunks do not predict that: after an
+   * interrupted repair, the sink already holds their keys.
+   */
+  private static final double MAX_CHUNK_SECONDS = 0.5;
+
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_KEYS = 128;
   private static final int MAX_LISTED_CHUNKS = 8;
@@ -263,6 +269,7 @@ final class RepairSender {
     Chunk listing = listings.remove();
     List<Candidate> candidates = listing.candidates;
 
+    double recordSeconds = Math.min(CHUNK_SECONDS / linkBytesPerRecordByte, MAX_CHUNK_SECONDS);
     // A donor's link has been idle, so its rate says nothing, and no live write waits behind a
     // chunk.
     long maxBytes =
@@ -270,7 +277,7 @@ final class RepairSender {
             ? MAX_CHUNK_BYTES
             : (long)
                 Math.clamp(
-                    window.getLink().getBytesPerSecond() * CHUNK_SECONDS / linkBytesPerRecordByte,
+                    window.getLink().getBytesPerSecond() * recordSeconds,
                     MIN_CHUNK_BYTES,
                     MAX_CHUNK_BYTES);
     int end = 0;
