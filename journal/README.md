@@ -579,10 +579,12 @@ Entries with one of these marks concern a design that has been deleted:
 - [746: `WAIT` counted a sink that refused the written key](bugs/746-wait-counts-quarantined-sink.md)
 - [760: listing the lost writes of one large slot was quadratic](bugs/760-lost-writes-of-large-slot.md)
 - [765: a hung read stopped a sink's partition without a handover](bugs/765-hung-prefetch-at-a-sink.md)
+- [766: a forwarded write's wait for the partition's thread was not counted](bugs/766-forwarded-write-waits-for-the-partition.md)
 - [775: a saturated node kept its leaders beside idle peers](bugs/775-saturated-node-keeps-leaders.md)
 - [785: after an interrupted repair, large chunks blocked a slow link](bugs/785-large-chunks-after-interrupted-repair.md)
 - [790: a window was final beside a removed source that still accepted writes](bugs/790-final-window-beside-removed-source.md)
 - [791: `lost-writes apply --overwrite` repeated a write that an earlier source had repeated](bugs/791-overwrite-at-third-source.md)
+- [792: the next switchover forgets a removed silent member (open)](bugs/792-switchover-forgets-removed-member.md)
 - [800: a former source answered outdated reads after a pause of 2 to 5 s](bugs/800-read-after-short-pause.md)
 - [801: `WAIT` at a sink counted a promoted site for a write that changed no byte](bugs/801-wait-at-sink-for-unchanged-write.md)
 - [802: a synchronous write that changed no byte was acknowledged without any sink](bugs/802-unchanged-synchronous-write.md)

@@ -1,5 +1,6 @@
 package io.headwater.simulation.sites;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
@@ -225,6 +226,24 @@ final class LossWindowTest {
     assertThat(window.sourceFenced()).as("sourceFenced after the removal").isFalse();
     // Only the time of its last report is left, which precedes its last confirmation.
     assertThat(window.start()).isBetween(contactTime.minusSeconds(6), writeTime);
+  }
+
+  @Test
+  void switchoverInheritsTheOpenWindowOfARemovedSilentMember() {
+    sites.runForSeconds(5);
+    sites.isolateSite(sites.siteB);
+    sites.forcePromotion(sites.siteB, 0);
+    writeKey(sites.siteB);
+    sites.runForSeconds(5);
+    sites.promoteSite(sites.siteC, 0);
+    sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
+    sites.runForSeconds(5);
+
+    sites.switchSource(sites.siteC, sites.siteA);
+
+    LossWindow window = getReport(sites.siteA).lossWindow();
+    assertStillFails(
+        792, "sourceFenced", () -> assertThat(window.sourceFenced()).as("sourceFenced").isFalse());
   }
 
   @ParameterizedTest
