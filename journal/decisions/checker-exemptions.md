@@ -69,6 +69,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 26 | `EndedCommandNeverActs` | 6 s after a command whose outcome is unknown; the metadata of a site after the rollback of all its disks | A node can crash after its request has left. The request's lease bounds the delay, unless a fault in the deciding site delays the commit. A rollback undoes commands without one, and the site then learns them again from others. |
 | 27 | `BoundedResources` | Six log entries above the queue's trim threshold | The trim is a log entry, and follows those in flight. |
 | 28 | `MajoritySourceWins` | A rival that began after the promotion's first promise, although before a repeated `promote` | The repeated command only waits for the candidacy, so the rival is the later of two majorities. |
+| 28a | | An epoch without a majority that was promised after a `promote --force` at its site, and before the plain `promote` that reports it | The plain command only waits for the forced candidacy, as the manual says. In seed 700000009 the site was cut off from both others from before the forced command until after the fork, so no majority had promised its epoch. The checker demanded that it outrank the epoch of the other two sites, which is the opposite of the rule. An epoch that a plain command creates is still checked, whatever its level. |
 | 29 | `ExclusiveWriters` | A successor whose site has lost all disks | It admits no write, and its voters have forgotten it. |
 | 29a | | A writer whose own mode is not automatic, once any source has returned to manual failover | It needs no lease. Until [bug 610](../bugs/610-learner-grants-lease.md), that return turned the checker off for all sites. |
 | 30 | `AvailableSource`, `SourceAvailability` | Writes of synchronous keys; in `check`, only while the source is cut off | These keys give up promise 5. |

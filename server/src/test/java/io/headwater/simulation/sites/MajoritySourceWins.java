@@ -19,8 +19,16 @@ final class MajoritySourceWins {
 
   private final Map<Long, Long> firstPromiseTimesNanos = new HashMap<>();
 
+  /** By site, when its first {@code promote --force} began. */
+  private final Map<Site, Long> firstForceTimesNanos = new HashMap<>();
+
   MajoritySourceWins(CommitHistory history) {
     this.history = history;
+  }
+
+  /** A {@code promote --force} begins at {@code site}. */
+  void recordForcedCommand(Site site) {
+    firstForceTimesNanos.putIfAbsent(site, history.log.getNanoTime());
   }
 
   /** An unforced promotion of {@code site}, which began at {@code startNanos}, has succeeded. */
@@ -31,11 +39,23 @@ final class MajoritySourceWins {
     if (partition.logs.size() > 2
         && epoch != null
         && epoch.source.site.equals(site)
-        && epoch.forkNanos > startNanos) {
+        && epoch.forkNanos > startNanos
+        && !isEarlierForcedCandidacy(site, epoch.epoch, startNanos)) {
       // A repeated command only waits for a candidacy that sites have promised before it.
       startTimesNanos.putIfAbsent(
           epoch.epoch, Math.min(startNanos, firstPromiseTimesNanos.get(epoch.epoch)));
     }
+  }
+
+  /**
+   * Returns whether {@code epoch} has no majority, and was promised after a forced command at
+   * {@code site} and before {@code startNanos}. A command that began then has only waited for it.
+   */
+  private boolean isEarlierForcedCandidacy(Site site, long epoch, long startNanos) {
+    long promiseNanos = firstPromiseTimesNanos.get(epoch);
+    return !Epochs.hasMajorityLevel(epoch)
+        && firstForceTimesNanos.getOrDefault(site, Long.MAX_VALUE) < promiseNanos
+        && promiseNanos < startNanos;
   }
 
   /** {@code log} is about to promise {@code epoch}. */

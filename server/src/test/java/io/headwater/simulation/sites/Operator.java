@@ -204,6 +204,7 @@ final class Operator {
     deployment.log.traceEvent(() -> "promote " + site + " by force above epoch " + aboveEpoch);
     deployment.history.promotions.aboveEpochRequested |= aboveEpoch != 0;
     deployment.history.quorumOverridden = true;
+    deployment.history.promotions.recordForcedCommand(site);
     return submitPromotion(site, operations -> operations.forcePromotion(false, aboveEpoch));
   }
 
