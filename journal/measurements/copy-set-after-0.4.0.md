@@ -5,8 +5,8 @@ No answer was wrong, no outcome was unknown, and all 8 million keys were equal a
 ## Method
 
 [`scripts/bench-hosts`](../../docs/internals/benchmark.md#one-machine-per-node) with the example's options: 3 × 5 virtual machines of 8 cores, 3 GiB per node with the page cache, TLS, 32 partitions, a queue bound of 10 GiB and default settings otherwise.
-Seven generators offered 37,500 writes/s and 187,500 reads/s on 20.7 GB of values, and the link had 117.6 Mbit/s. Traffic passed through tunnels in user space, which took about 1.2 cores of a node.
-The machines allowed 20,000 open files, fewer than the manual asks for. Each column is a single run, on other machines. **The run of 0.4.0 had three to four times the steal time, so part of the gain is the hosts'.**
+Seven generators offered 37,500 writes/s and 187,500 reads/s on 20.7 GB of values, and the link had 117.6 Mbit/s. Traffic passed through tunnels in user space, and processes other than the node took about 1.2 cores.
+The machines allowed 20,000 open files, fewer than the manual asks for. Each column is a single run, on other machines. **The run of 0.4.0 had about three times the steal time, so part of the gain is the hosts'.**
 
 | | 0.4.0 | `bb96d59b` | `78ff51f1` |
 |---|--:|--:|--:|
@@ -19,7 +19,7 @@ The machines allowed 20,000 open files, fewer than the manual asks for. Each col
 | Cores of a source node: steady; cut; catch-up | 2.8; 3.4; 4.0, at a lower rate | 2.7; 2.7; 4.8 | 2.6; 2.7; 4.7 |
 
 `bb96d59b` had the first changes to [cache misses](../decisions/cache-misses.md), [the queue](../decisions/unread-queue.md), [garbage collection](../decisions/garbage-collection.md), [leaders](../decisions/leader-utilization.md) and [the repair's pace](../decisions/repair-pace.md), which give their own gains.
-A profiler sampled two of its nodes at a time for 20 s in each phase, and the samples of two nodes were lost. It showed two faults that `78ff51f1` corrects:
+A profiler sampled one or two of its nodes for 20 s in each phase, and the samples of two nodes were lost. It showed two faults that `78ff51f1` corrects:
 
 - A minute before the heal, the source discarded two thirds of its retained snapshots with 8 GB of disk free, because it counted their uncompressed size. The repair then lacked its exact bases.
 - The background rate took 30 s to reach its minimum, and the link was under 55% used for the first 13 s.
