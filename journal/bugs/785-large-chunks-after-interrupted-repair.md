@@ -1,6 +1,6 @@
 # Bug 785: after an interrupted repair, large chunks blocked a slow link
 
-- **Found by** `FullsyncTest.servesMonotonicReadsWhileSinkNodesRestartDuringFullsync`, in 12 of 15 runs on several commits.
+- **Found by** `FullsyncTest.servesMonotonicReadsWhileSinkNodesRestartDuringFullsync`, in all but three of its runs on several commits.
 - **Symptom.** On a link of 0.5 Mbit/s, `verify` failed after a restart of a sink's node: "the partition's leader does not answer". New sessions got no reply for over 10 s.
 - **Cause.** A chunk's size follows the link bytes per record byte of earlier chunks. A new session first lists keys that the sink already holds, so that ratio fell to 0.0001.
   Up to 64 chunks were then cut at 128 KiB, and each took 4 s of a node's share of the link.
