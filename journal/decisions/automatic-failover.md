@@ -30,7 +30,7 @@ Witness sites, which would vote without data, are not built. A deployment needs 
 Without any one of its seven rules, Spin finds two writers. `RemovedRuleTest` removes two of them from the server.
 
 Reading found one fault that 150 seeds had not: a large value on a slow link delays the lease requests behind it, and the sinks replaced a healthy source.
-A site now abstains while the source's data occupies its link. The source still refuses writes meanwhile; only a second connection would avoid that.
+A site now abstains while the source's data occupies its link. The source still refused writes meanwhile, until [bug 850](../bugs/850-large-value-delays-lease.md).
 With all rules, it finds no violation in 33 million states (two promotions, three rounds) and 29 million (two rounds and a lost disk). Three promotions exceeded its memory.
 
 `check --set replication.failover=automatic`, with nine nodes and the default timeout of 10 s, measured the time from the cut to `/readyz?role=source`:
@@ -60,11 +60,20 @@ An unnecessary one costs two writes of the metadata, and the next request is gra
 
 ## A sink that was down
 
-A long outage of a sink before the loss of the source blocks nothing. But if a sink that the majority needs *starts* more than `failover_max_lag` after that loss, no site takes over, and `status` says so.
-This is a limit. Compare two runs in which B last heard the source five minutes ago, and C has just started:
+Release 0.4.0 left the failover to an operator if a needed sink *started* more than `failover_max_lag` after the loss of the source ([bug 851](../bugs/851-late-sink-blocks-failover.md)).
+Its argument compared two runs in which B last heard the source five minutes ago, and C has just started:
 
 1. The source and C both failed five minutes ago. A failover to B loses nothing.
 2. B was cut off, and the source wrote with C's leases until both failed a moment ago. C stored none of those writes. A failover loses five minutes.
 
-B and C have the same disks and messages in both, because a renewal writes nothing. Only a stored wall-clock time would differ, and a reboot is when that clock is least reliable.
-`AutomaticFailoverTest` has both the early and the late start.
+B and C had the same disks and messages in both. But that held only because a renewal wrote nothing, and C needs no time to tell the runs apart, only what the source knew about B.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| C stores the wall time of its grants every few seconds | A clock that steps forward in the reboot causes a failover beyond the limit. |
+| C stores which sites the source was hearing, and borrows B's silence | It fails if B has restarted too. |
+| C stores which sinks were within `failover_max_lag`, as the source measures it | Chosen. It needs no clock at a sink, and a write only when the list changes. |
+
+The source stores each list in its own metadata first, whose revision orders the lists. Some ballot of any majority has granted the last lease, so the newest list among them is that lease's or a later one.
+A site on that list was complete through `failover_max_lag` before that request. A ballot without a list proves nothing, because it may have granted below `cluster_version` 2; the rule of the silence then still applies.
+A list with a lower revision only removes sites, since it is either a late message or comes from older disks.

@@ -48,6 +48,12 @@ public interface SiteLink {
   void send(Packet packet, Traffic traffic);
 
   /**
+   * Sends a small {@code packet} uncompressed and ahead of all queued ones, also between the chunks
+   * of a large frame. Below {@code cluster_version} 2, this equals {@link #send}.
+   */
+  void sendPriorityPacket(Packet packet);
+
+  /**
    * States that a client waits for the queued packets, so they should not wait for a full frame.
    */
   void flushPackets();

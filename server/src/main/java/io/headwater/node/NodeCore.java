@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -441,13 +442,22 @@ public final class NodeCore implements KeyValueService {
 
     @Override
     public boolean sendSiteMessage(String remoteSite, Supplier<byte[]> message) {
+      return sendIfConnected(
+          remoteSite, message, (link, packet) -> link.send(packet, SiteLink.Traffic.STREAM));
+    }
+
+    @Override
+    public boolean sendPrioritySiteMessage(String remoteSite, Supplier<byte[]> message) {
+      return sendIfConnected(remoteSite, message, SiteLink::sendPriorityPacket);
+    }
+
+    private boolean sendIfConnected(
+        String remoteSite, Supplier<byte[]> message, BiConsumer<SiteLink, Packet> sender) {
       SiteLink link = links.getLink(remoteSite);
       if (!link.isConnected()) {
         return false;
       }
-      link.send(
-          new Packet(0, SITE_MESSAGE_SESSION_ID, 0, message.get(), List.of()),
-          SiteLink.Traffic.STREAM);
+      sender.accept(link, new Packet(0, SITE_MESSAGE_SESSION_ID, 0, message.get(), List.of()));
       return true;
     }
 

@@ -1,5 +1,6 @@
 package io.headwater.cluster.failover;
 
+import io.headwater.cluster.model.CurrentSinks;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.SiteStatus;
@@ -10,11 +11,15 @@ import io.headwater.cluster.sites.SiteQueries;
 import io.headwater.cluster.status.WriteFaults;
 import io.headwater.link.Bottleneck;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +35,15 @@ final class FailoverElection {
    * @param failoverDue whether the site is a voter that agrees to a failover
    * @param silenceMillis see {@link LeaseVoter#getSilenceMillis}
    * @param hasWriteFault see {@link WriteFaults}. Release 0.4.0 omits and ignores it.
+   * @param currentSinks the list that the site has stored with its last grant, or null
    */
   record Ballot(
-      long epoch, boolean failoverDue, long silenceMillis, long lagMillis, boolean hasWriteFault) {}
+      long epoch,
+      boolean failoverDue,
+      long silenceMillis,
+      long lagMillis,
+      boolean hasWriteFault,
+      @Nullable CurrentSinks currentSinks) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverElection.class);
 
@@ -47,7 +58,10 @@ final class FailoverElection {
   /** Ballots are made at different times, so a smaller difference leaves the order to the names. */
   private static final long LAG_TOLERANCE_MILLIS = 1000;
 
-  /** A request can wait behind a large value. It has this long to arrive once the link is free. */
+  /**
+   * Below {@code cluster_version} 2, a request can wait behind a large value. It has this long to
+   * arrive once the link is free.
+   */
   private static final Duration BACKLOG_DELAY = Duration.ofSeconds(3);
 
   private final SiteContext context;
@@ -112,7 +126,7 @@ final class FailoverElection {
     SiteMetadata document = context.getDocument();
     if (!document.isFailoverDue() || !document.voterState().voter()) {
       return CompletableFuture.completedFuture(
-          new Ballot(document.epochs().getLastActiveEpoch(), false, 0, 0, false));
+          new Ballot(document.epochs().getLastActiveEpoch(), false, 0, 0, false, null));
     }
     long silenceMillis = voter.getSilenceMillis(document.epochs().getLastActiveEpoch());
     return context
@@ -132,7 +146,8 @@ final class FailoverElection {
                   context.control().hasPassed(backlogExpiryNanos),
                   silenceMillis,
                   lagMillis,
-                  WriteFaults.findFault(document, status) != null);
+                  WriteFaults.findFault(document, status) != null,
+                  document.voterState().currentSinks());
             });
   }
 
@@ -151,7 +166,8 @@ final class FailoverElection {
     // Every lease has needed one of these sites.
     long silenceMillis =
         ballots.values().stream().mapToLong(Ballot::silenceMillis).min().orElseThrow();
-    if (own.lagMillis - silenceMillis > maxLag.toMillis()) {
+    if (own.lagMillis - silenceMillis > maxLag.toMillis()
+        && !wasCurrentAtLastLease(ballots.values())) {
       return recordRefusal(
           document,
           "its lag is unknown or exceeds replication.failover_max_lag. See `promote --dry-run`");
@@ -183,6 +199,26 @@ final class FailoverElection {
               return recordRefusal(
                   document, String.valueOf(OperationException.unwrapFailure(failure).getMessage()));
             });
+  }
+
+  /**
+   * A restart makes a site forget its silence, and a reboot its lag. But one of the {@code ballots}
+   * has granted the last lease, so their newest list is at least as recent as that lease.
+   */
+  private boolean wasCurrentAtLastLease(Collection<Ballot> ballots) {
+    List<CurrentSinks> lists =
+        ballots.stream().map(Ballot::currentSinks).filter(Objects::nonNull).toList();
+    if (lists.size() < ballots.size()) {
+      return false;
+    }
+    CurrentSinks newest = Collections.max(lists, CurrentSinks.OLDEST_FIRST);
+    return ballots.stream().allMatch(ballot -> ballot.epoch == newest.epoch())
+        && lists.stream()
+            .filter(list -> CurrentSinks.OLDEST_FIRST.compare(list, newest) == 0)
+            .allMatch(
+                list ->
+                    list.maxLagMillis() <= maxLag.toMillis()
+                        && list.sites().contains(context.getSiteName()));
   }
 
   private boolean precedesLocalSite(String site, Ballot ballot, Ballot own) {

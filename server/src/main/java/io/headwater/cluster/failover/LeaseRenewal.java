@@ -63,7 +63,7 @@ final class LeaseRenewal {
     server.registerProcedure(RENEW_LEASE, (_, _) -> joinNextRound());
     context
         .remoteCalls()
-        .registerProcedure(
+        .registerPriorityProcedure(
             REQUEST_VOTE,
             request ->
                 voter
@@ -191,7 +191,8 @@ final class LeaseRenewal {
         document.epoch(),
         leaseMillis,
         answered,
-        document.membership().failover().fence());
+        document.membership().failover().fence(),
+        document.epochs().isSource() ? document.voterState().currentSinks() : null);
   }
 
   private boolean isMajority(SiteMetadata document, boolean ownVote, Map<String, Boolean> votes) {

@@ -1,15 +1,19 @@
 package io.headwater.cluster.failover;
 
+import io.headwater.cluster.model.CurrentSinks;
 import io.headwater.cluster.model.FailoverState;
 import io.headwater.cluster.model.LeaseVote;
 import io.headwater.cluster.model.SiteMetadata;
+import io.headwater.cluster.model.VoterState;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.config.FailoverConfig;
 import io.headwater.record.Epochs;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this site's {@link LeaseVote}. Each grant follows a linearizable read of the metadata, so
@@ -21,9 +25,15 @@ final class LeaseVoter {
    *
    * @param answered whether a recent reply of the recipient has arrived. A source that only sends
    *     gets no lease, so it must not prevent a failover.
+   * @param currentSinks null from a candidate, and below {@code cluster_version} 2
    */
   record Request(
-      String site, long epoch, long leaseMillis, boolean answered, FailoverState.Fence fence) {}
+      String site,
+      long epoch,
+      long leaseMillis,
+      boolean answered,
+      FailoverState.Fence fence,
+      @Nullable CurrentSinks currentSinks) {}
 
   /** How much faster a voter's clock may run than the source's. */
   private static final double MAX_CLOCK_RATIO = 1.5;
@@ -97,7 +107,9 @@ final class LeaseVoter {
     if (request.answered && request.site.equals(context.getDocument().sourceSite())) {
       silenceMillis = 0;
     }
-    return context.metadata().updateDocument(document -> applyRequest(document, request));
+    return context
+        .metadata()
+        .updateDocument(document -> storeCurrentSinks(applyRequest(document, request), request));
   }
 
   static boolean isGranted(SiteMetadata document, Request request) {
@@ -170,6 +182,29 @@ final class LeaseVoter {
 
   private static long getSuspensionDelayMillis(LeaseVote vote) {
     return (long) (SUSPENSION_LEASE_FRACTION * vote.leaseMillis());
+  }
+
+  /** The source's own request measures the list that its requests to the other sites carry. */
+  private SiteMetadata storeCurrentSinks(SiteMetadata document, Request request) {
+    if (document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
+      return document;
+    }
+    VoterState state = document.voterState();
+    if (request.site.equals(context.getSiteName())) {
+      var measured =
+          new CurrentSinks(
+              document.epoch(),
+              document.revision() + 1,
+              config.maxLag().toMillis(),
+              context.collector().listCurrentSinks(document.epoch(), config.maxLag()));
+      return document.epochs().isSource() && !measured.equalsIgnoringRevision(state.currentSinks())
+          ? document.withVoterState(state.withCurrentSinks(measured))
+          : document;
+    }
+    return request.currentSinks != null && isGranted(document, request)
+        ? document.withVoterState(
+            state.withCurrentSinks(request.currentSinks.mergeInto(state.currentSinks())))
+        : document;
   }
 
   private SiteMetadata applyRequest(SiteMetadata document, Request request) {

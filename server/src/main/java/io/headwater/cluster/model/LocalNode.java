@@ -89,6 +89,9 @@ public interface LocalNode {
   /** Sends a message to the control plane of {@code remoteSite}; false if it is unreachable. */
   boolean sendSiteMessage(String remoteSite, Supplier<byte[]> message);
 
+  /** Like {@link #sendSiteMessage}, for a small message that must not wait for replicated data. */
+  boolean sendPrioritySiteMessage(String remoteSite, Supplier<byte[]> message);
+
   /** Returns the replicas by partition. */
   SortedMap<Integer, HostedReplica> getReplicas();
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Queries another site. The leaders of partition 0 exchange the messages, and repeat a request, so
@@ -37,6 +38,7 @@ public final class RemoteCalls {
   private final Map<String, Function<byte[], CompletableFuture<?>>> handlers = new HashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> requests = new HashMap<>();
   private final Set<Long> runningRequestIds = new HashSet<>();
+  private final Set<String> priorityProcedures = new HashSet<>();
 
   public RemoteCalls(ControlContext context, CallClient calls, LocalNode node) {
     this.context = context;
@@ -65,6 +67,13 @@ public final class RemoteCalls {
         argument -> handler.apply(Json.decodeValue(argument, procedure.argumentType())));
   }
 
+  /** Like {@link #registerProcedure}, but requests and replies overtake the replicated data. */
+  public <A, R> void registerPriorityProcedure(
+      Procedure<A, R> procedure, Function<A, CompletableFuture<R>> handler) {
+    priorityProcedures.add(procedure.name());
+    registerProcedure(procedure, handler);
+  }
+
   /** The result is empty if {@code site} does not answer within 3 s. */
   public <A, R> CompletableFuture<Optional<R>> callSite(
       String site, Procedure<A, R> procedure, A argument) {
@@ -89,7 +98,8 @@ public final class RemoteCalls {
 
   public void handleRequest(String remoteSite, ByteReader reader) {
     long requestId = reader.readLong();
-    var handler = handlers.get(reader.readString());
+    String procedure = reader.readString();
+    var handler = handlers.get(procedure);
     if (handler == null) {
       throw new MalformedDataException("unknown procedure; expected one of " + handlers.keySet());
     }
@@ -104,8 +114,9 @@ public final class RemoteCalls {
             .whenComplete((_, _) -> runningRequestIds.remove(requestId))
             .thenAccept(
                 result ->
-                    node.sendSiteMessage(
+                    sendMessage(
                         remoteSite,
+                        procedure,
                         () ->
                             SiteMessageType.CALL_REPLY
                                 .beginMessage()
@@ -121,8 +132,9 @@ public final class RemoteCalls {
   private void sendRequest(Call call, long requestId, long deadlineNanos) {
     if (requests.containsKey(requestId)
         && !context.hasPassed(deadlineNanos)
-        && node.sendSiteMessage(
+        && sendMessage(
             call.site(),
+            call.procedure(),
             () ->
                 SiteMessageType.CALL_REQUEST
                     .beginMessage()
@@ -134,6 +146,12 @@ public final class RemoteCalls {
     } else {
       completeRequest(requestId, NO_REPLY);
     }
+  }
+
+  private boolean sendMessage(String site, String procedure, Supplier<byte[]> message) {
+    return priorityProcedures.contains(procedure)
+        ? node.sendPrioritySiteMessage(site, message)
+        : node.sendSiteMessage(site, message);
   }
 
   private void completeRequest(long requestId, byte[] reply) {

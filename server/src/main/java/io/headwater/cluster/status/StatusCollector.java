@@ -59,6 +59,7 @@ public final class StatusCollector {
   private final LagForecaster forecaster = new LagForecaster();
   private final CatchUpTracker catchUps = new CatchUpTracker();
   private @Nullable SiteStatus lastStatus;
+  private long lastStatusNanos;
   private volatile Consumer<SiteStatus> statusListener = _ -> {};
 
   public StatusCollector(
@@ -102,6 +103,23 @@ public final class StatusCollector {
   /** Returns the status of the last refresh, or null before the first. */
   public @Nullable SiteStatus getLastStatus() {
     return lastStatus;
+  }
+
+  /**
+   * Returns the sinks whose lag is still at most {@code maxLag}, by the last status of a source.
+   */
+  public List<String> listCurrentSinks(long epoch, Duration maxLag) {
+    SiteStatus status = lastStatus;
+    if (status == null
+        || status.role() != SiteStatus.Role.SOURCE
+        || !status.epochId().equals(Epochs.formatEpoch(epoch))) {
+      return List.of();
+    }
+    long allowedMillis = maxLag.toMillis() - context.getElapsedMillis(lastStatusNanos);
+    return status.sinks().stream()
+        .filter(sink -> 1000 * sink.progress().lagSeconds() <= allowedMillis)
+        .map(SiteStatus.Sink::name)
+        .toList();
   }
 
   /** Returns the largest backlog that this node has seen in each running replay, by sink. */
@@ -231,6 +249,7 @@ public final class StatusCollector {
               report,
               report == null ? null : health));
     }
+    lastStatusNanos = context.clock().getNanoTime();
     lastStatus =
         new StatusAggregator(
                 context.getSiteName(),

@@ -57,12 +57,9 @@ final class FrameDispatcher {
    */
   void dispatchProbe(String senderSite, RouteProbe probe, Consumer<Boolean> receiver) {
     Route route = probe.route();
-    boolean firstHop = route.originSite().equals(senderSite);
-    boolean lastHop = isLocal(route);
-    boolean relayed = firstHop != lastHop && node.config().routing().enabled();
-    if (!isListed(route) || !(relayed || (firstHop && lastHop))) {
+    if (!isRouteAllowed(senderSite, route)) {
       receiver.accept(false);
-    } else if (lastHop) {
+    } else if (isLocal(route)) {
       receiver.accept(true);
     } else {
       OutboundLink secondHop = getLink(route.destinationSite());
@@ -70,6 +67,19 @@ final class FrameDispatcher {
       if (connection != null && !secondHop.isEncoderStalled()) {
         connection.relayProbe(probe, receiver);
       }
+    }
+  }
+
+  /** Delivers or relays {@code packet}, unless {@code senderSite} may not use its route. */
+  void dispatchPriorityPacket(String senderSite, RoutedPacket packet) {
+    Route route = packet.route();
+    if (!isRouteAllowed(senderSite, route)) {
+      return;
+    }
+    if (isLocal(route)) {
+      router.routePackets(route.originSite(), List.of(packet.packet()));
+    } else {
+      getLink(route.destinationSite()).sendPriorityPacket(packet);
     }
   }
 
@@ -104,6 +114,13 @@ final class FrameDispatcher {
     // These packets have waited for a batch at their origin.
     secondHops.forEach(OutboundLink::flushPackets);
     localPackets.forEach(router::routePackets);
+  }
+
+  private boolean isRouteAllowed(String senderSite, Route route) {
+    boolean firstHop = route.originSite().equals(senderSite);
+    boolean lastHop = isLocal(route);
+    boolean relayed = firstHop != lastHop && node.config().routing().enabled();
+    return isListed(route) && (relayed || (firstHop && lastHop));
   }
 
   private boolean isLocal(Route route) {

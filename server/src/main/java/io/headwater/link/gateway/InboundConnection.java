@@ -80,7 +80,8 @@ final class InboundConnection {
       return;
     }
     boolean probe = RouteProbe.isProbe(chunk);
-    if (!probe && chunk.length > LinkProtocol.CHUNK_HEADER_BYTES) {
+    boolean priority = LinkProtocol.isPriorityChunk(chunk);
+    if (!probe && !priority && chunk.length > LinkProtocol.CHUNK_HEADER_BYTES) {
       recordSlowFrame();
       chunks.add(chunk);
       assembledBytes += (long) chunk.length + CHUNK_OVERHEAD_BYTES;
@@ -93,6 +94,8 @@ final class InboundConnection {
     }
     if (probe) {
       handleProbe(RouteProbe.decode(chunk));
+    } else if (priority) {
+      handlePriorityChunk(chunk);
     } else if (LinkProtocol.isLastChunk(chunk)) {
       submitFrame();
     }
@@ -122,6 +125,15 @@ final class InboundConnection {
                   decoder.close();
                 }
               });
+    }
+  }
+
+  private void handlePriorityChunk(byte[] chunk) {
+    try {
+      dispatcher.dispatchPriorityPacket(
+          handshake.senderSite(), LinkProtocol.decodePriorityChunk(chunk));
+    } catch (MalformedDataException exception) {
+      closeAsMalformed(String.valueOf(exception.getMessage()));
     }
   }
 

@@ -3,7 +3,9 @@ package io.headwater.link.gateway;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.binary.MalformedDataException;
+import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
+import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.compression.FrameEncoder;
 import io.headwater.link.pacing.RelayCredit;
 import io.headwater.transport.ClusterVersionRange;
@@ -20,6 +22,8 @@ import java.util.Map;
  * gateway:  refusal:string, empty if accepted | unroutableCount:varint, absent if 0
  * sender:   chunk = endsFrame:u8 | part of a frame; an empty part is a heartbeat
  * sender:   chunk = 2:u8 | {@link RouteProbe}
+ * sender:   chunk = 3:u8 | originSite:string | destinationSite:string
+ *           | a packet of {@link ForwardCodec}; from cluster_version 2
  * gateway:  status = 0:u8 | undecodedFrameCount:varint | arrivalMicros:varint, absent in a heartbeat
  * gateway:  relay report = 1:u8 | list of (site:string | {@link RelayCredit})
  * gateway:  routing report = 2:u8 | unroutableCount:varint
@@ -38,6 +42,7 @@ final class LinkProtocol {
   static final int CHUNK_HEADER_BYTES = 1;
 
   private static final int PROBE_CHUNK = 2;
+  private static final int PRIORITY_CHUNK = 3;
   private static final int MAGIC = 0x48574C4B;
   private static final int FORMAT_VERSION = 5;
 
@@ -197,6 +202,27 @@ final class LinkProtocol {
 
   static byte[] encodeHeartbeatChunk() {
     return new byte[CHUNK_HEADER_BYTES];
+  }
+
+  static boolean isPriorityChunk(byte[] chunk) {
+    return chunk[0] == PRIORITY_CHUNK;
+  }
+
+  static byte[] encodePriorityChunk(RoutedPacket packet) {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(PRIORITY_CHUNK)
+            .writeString(packet.route().originSite())
+            .writeString(packet.route().destinationSite());
+    ForwardCodec.writePacket(packet.packet(), writer);
+    return writer.toByteArray();
+  }
+
+  static RoutedPacket decodePriorityChunk(byte[] chunk) {
+    var reader = new ByteReader(chunk);
+    int _ = reader.readByte();
+    var route = new Route(reader.readString(), reader.readString());
+    return new RoutedPacket(route, ForwardCodec.readPacket(reader), Traffic.STREAM);
   }
 
   static byte[] joinChunks(List<byte[]> chunks) {

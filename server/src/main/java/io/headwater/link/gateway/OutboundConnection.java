@@ -4,6 +4,7 @@ import io.headwater.binary.ByteReader;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.link.Bottleneck;
 import io.headwater.link.LinkConfig;
+import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
 import io.headwater.link.gateway.LinkProtocol.ProbeReply;
 import io.headwater.link.gateway.LinkProtocol.RouteProbe;
@@ -224,6 +225,10 @@ final class OutboundConnection implements Network.Listener {
     unsentFrames.add(frame);
     unsentBytes += frame.length;
     sendChunks();
+  }
+
+  void sendPriorityPacket(RoutedPacket packet) {
+    sendChunk(LinkProtocol.encodePriorityChunk(packet), node.clock().getNanoTime());
   }
 
   /** Sends a probe of this node, whose {@code token} must be positive. */

@@ -12,6 +12,7 @@ import io.headwater.link.pacing.DelayWindow;
 import io.headwater.link.pacing.PacketQueue;
 import io.headwater.link.pacing.RelayCredit;
 import io.headwater.link.pacing.SessionArbiter;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -133,6 +134,21 @@ final class OutboundLink implements OutboundConnection.Owner, FramePump.Owner {
     if (queue.addPacket(packet)) {
       node.ioScheduler().execute(this::advance);
     }
+  }
+
+  /** See {@link io.headwater.link.SiteLink#sendPriorityPacket}. */
+  void sendPriorityPacket(RoutedPacket packet) {
+    if (node.clusterVersions().get().lowest() < ClusterVersionRange.RELEASE_0_5) {
+      sendPacket(packet);
+      return;
+    }
+    node.ioScheduler()
+        .execute(
+            () -> {
+              if (pump != null) {
+                pump.getConnection().sendPriorityPacket(packet);
+              }
+            });
   }
 
   void flushPackets() {

@@ -102,6 +102,14 @@ final class RoutedLink implements SiteLink {
   }
 
   @Override
+  public void sendPriorityPacket(Packet packet) {
+    SitePath path = getPath();
+    if (path.isConnected()) {
+      path.getFirstHop().sendPriorityPacket(new RoutedPacket(route, packet, Traffic.STREAM));
+    }
+  }
+
+  @Override
   public void flushPackets() {
     getPath().getFirstHop().flushPackets();
   }

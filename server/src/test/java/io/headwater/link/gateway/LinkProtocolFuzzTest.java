@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.link.Packet;
+import io.headwater.link.RoutedPacket;
 import io.headwater.link.RoutedPacket.Route;
+import io.headwater.link.SiteLink.Traffic;
 import io.headwater.link.Statement;
 import io.headwater.link.gateway.LinkProtocol.GatewayMessage;
 import io.headwater.link.gateway.LinkProtocol.Handshake;
@@ -54,6 +56,23 @@ class LinkProtocolFuzzTest {
           return probe.route().originSite().length();
         },
         new RouteProbe(new Route("site-a", "site-c"), 7, 1000).encode());
+  }
+
+  @Test
+  void rejectsOrPreservesEveryPriorityChunk() {
+    fuzzParser(
+        input -> {
+          RoutedPacket packet = LinkProtocol.decodePriorityChunk(input);
+          byte[] encoded = LinkProtocol.encodePriorityChunk(packet);
+          assertThat(LinkProtocol.encodePriorityChunk(LinkProtocol.decodePriorityChunk(encoded)))
+              .isEqualTo(encoded);
+          return packet.route().originSite().length();
+        },
+        LinkProtocol.encodePriorityChunk(
+            new RoutedPacket(
+                new Route("site-a", "site-c"),
+                new Packet(0, 2, 3, new byte[2], List.of()),
+                Traffic.STREAM)));
   }
 
   @Test

@@ -86,10 +86,7 @@ final class ApparentSilenceTest {
 
   @Test
   void largeFramesToBothSinksCauseNoAutomaticFailover() {
-    sites.siteA.failover = new FailoverConfig(true, Duration.ofSeconds(10), Duration.ofMinutes(5));
-    sites.siteA.nodes.forEach(SiteNode::killProcess);
-    sites.siteA.nodes.forEach(SiteNode::startProcess);
-    sites.waitUntil(() -> sites.getStatus(sites.siteB).failover() == FailoverState.Mode.AUTOMATIC);
+    enableAutomaticFailover();
     narrowLink(sites.siteC);
     occupyLink(sites.siteB);
 
@@ -97,6 +94,21 @@ final class ApparentSilenceTest {
 
     assertThat(sites.getStatus(sites.siteB).source()).isEqualTo(sites.siteA.name);
     assertThat(sites.getStatus(sites.siteA).acceptingWrites()).isTrue();
+  }
+
+  @Test
+  void sourceKeepsItsLeaseWhileLargeFramesOccupyBothLinks() {
+    enableAutomaticFailover();
+    narrowLink(sites.siteC);
+    occupyLink(sites.siteB);
+
+    for (int second = 0; second < 45; second++) {
+      assertThat(sites.getStatus(sites.siteA).acceptingWrites()).as("second %d", second).isTrue();
+      sites.runForSeconds(1);
+    }
+
+    assertThat(sites.getStatus(sites.siteA).sinks())
+        .allMatch(sink -> sink.progress().lagSeconds() > 45);
   }
 
   @Test
@@ -138,6 +150,13 @@ final class ApparentSilenceTest {
     sites.waitUntil(promotion::isDone);
 
     assertThat(promotion.exceptionNow()).hasMessageContaining("is reachable but was not drained");
+  }
+
+  private void enableAutomaticFailover() {
+    sites.siteA.failover = new FailoverConfig(true, Duration.ofSeconds(10), Duration.ofMinutes(5));
+    sites.siteA.nodes.forEach(SiteNode::killProcess);
+    sites.siteA.nodes.forEach(SiteNode::startProcess);
+    sites.waitUntil(() -> sites.getStatus(sites.siteB).failover() == FailoverState.Mode.AUTOMATIC);
   }
 
   /** Writes a value that takes a minute to reach {@code sink}. */

@@ -149,17 +149,37 @@ final class AutomaticFailoverTest {
     sites.writeKey(sites.siteC, sites.getKey(0));
   }
 
-  /** For all that site-b knows, it has granted a lease just before its start. */
-  @Test
-  void sinkThatStartsLongAfterTheLossOfTheSourceWaitsForAnOperator() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sinkThatStartsLongAfterTheLossOfTheSourceAgreesToAFailover(boolean bothSinksLost) {
     startSites(1, 3);
+    List<Site> lostSinks = bothSinksLost ? List.of(sites.siteB, sites.siteC) : List.of(sites.siteB);
+    lostSinks.forEach(sink -> sink.nodes.forEach(SiteNode::losePower));
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.runForSeconds(30);
+
+    lostSinks.forEach(sink -> sink.nodes.forEach(SiteNode::startProcess));
+
+    sites.waitUntil(() -> isAcceptingWrites(sites.siteB) || isAcceptingWrites(sites.siteC));
+  }
+
+  /** The last request that site-c got lists both sinks as current. */
+  @Test
+  void sinkThatStartsLateRemembersThatBothSinksLaggedAtItsLastGrant() {
+    startSites(1, 3);
+    sites.isolateSite(sites.siteC);
+    sites.dropMessages(sites.siteB, SourceMessage.class);
+    sites.runForSeconds(25);
     sites.siteB.nodes.forEach(SiteNode::losePower);
     sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.deliverAllMessages();
+    sites.deployment.network.healAll();
     sites.runForSeconds(30);
 
     sites.siteB.nodes.forEach(SiteNode::startProcess);
     sites.runForSeconds(30);
 
+    assertThat(sites.getStatus(sites.siteB).waiting().cause()).contains("failover_max_lag");
     assertThat(sites.getStatus(sites.siteC).waiting().cause()).contains("failover_max_lag");
     sites.promoteSite(sites.siteC, 0);
     sites.writeKey(sites.siteC, sites.getKey(0));
