@@ -132,7 +132,8 @@ final class MetadataMigration {
               new Version(Epochs.NONE, site.version()),
               /* confirmed= */ false,
               incarnation,
-              reconciled ? document.epoch() : Epochs.NONE));
+              reconciled ? document.epoch() : Epochs.NONE,
+              /* unfencedSinceMillis= */ null));
     }
     // The sites' lists may differ, and the source's must win.
     var revision = new Version(document.epoch(), source ? 1 : 0);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     unknown
  * @param knownEpochs in ascending order; only withdrawn ones exceed {@code promise}
  * @param unansweredSites the members, as of this site's fork, that have not answered since with the
- *     disks that they had before it
+ *     disks that they had before it, and the sites that had been removed while they were silent
  */
 public record EpochState(
     long promise,
@@ -128,6 +128,18 @@ public record EpochState(
     return current != null && current.legacy()
         ? Epochs.getHighestEpoch(Epochs.getNumber(promise))
         : promise;
+  }
+
+  /**
+   * Returns the start of the last epoch that {@code site} is known to have followed, or else of the
+   * first, or {@code Long.MAX_VALUE} if no start is known.
+   */
+  public long findEarliestContactMillis(SiteMember site) {
+    return knownEpochs.stream()
+        .filter(record -> record.epoch() >= site.reconciledEpoch() && record.startMillis() != 0)
+        .mapToLong(EpochRecord::startMillis)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Adds those of {@code records} that are withdrawn or do not exceed the promise. */

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param windows one for each known epoch that the new history cuts short or omits
  * @param unansweredSites the members that may know further epochs, or may have forgotten them with
  *     their disks
- * @param unfencedRemovedSites the open windows of sites that are not members
+ * @param unfencedRemovedSites the sites that are not members, and have an open window or were
+ *     silent at their removal
  */
 public record PromotionReport(
     int epoch,
@@ -119,14 +120,14 @@ public record PromotionReport(
         /* dryRun= */ false,
         null,
         epochs.isRevocable(),
-        epochs.unansweredSites().stream().map(SiteMember::name).toList(),
+        listMemberNames(epochs.unansweredSites()),
         promotions);
   }
 
   /** Returns the report of a dry run; {@code forecasts} are by partition. */
   public static PromotionReport createForecast(
       long epoch,
-      List<String> unansweredSites,
+      List<SiteMember> unanswered,
       @Nullable String refusal,
       SortedMap<Integer, Promotion> forecasts) {
     return createReport(
@@ -134,7 +135,7 @@ public record PromotionReport(
         /* dryRun= */ true,
         refusal,
         !Epochs.hasMajorityLevel(epoch),
-        unansweredSites,
+        listMemberNames(unanswered),
         forecasts);
   }
 
@@ -249,7 +250,8 @@ public record PromotionReport(
    * Returns this report with a loss window that covers each of {@code unanswered} that has no open
    * window of its own. It may have been promoted by force since its last contact, so the window
    * starts no later than that. It stays open until the site is admitted with new disks; a removal
-   * fences nothing.
+   * fences nothing. A site that was removed before the fork is listed in {@code
+   * unfencedRemovedSites} instead, so that it widens no window while it is absent.
    *
    * @param contactMillis returns the time of a site's last contact, or 0 if it is unknown
    */
@@ -258,17 +260,26 @@ public record PromotionReport(
     long startMillis = lossWindow.start().toEpochMilli();
     long endMillis = lossWindow.end().toEpochMilli();
     boolean fenced = lossWindow.sourceFenced();
+    List<SiteMember> absentSites = new ArrayList<>();
     for (SiteMember site : unanswered) {
       if (windows.stream()
           .anyMatch(window -> !window.closed() && window.source().equals(site.name()))) {
         continue;
       }
-      long millis = contactMillis.applyAsLong(site.name());
-      startMillis =
-          Math.min(
-              startMillis,
-              millis != 0 ? millis : findEarliestContactMillis(document.epochs(), site));
       Long readmissionMillis = document.getSinkSettings(site.name()).readmissionMillis();
+      Long unfencedSinceMillis = site.unfencedSinceMillis();
+      if (unfencedSinceMillis != null && readmissionMillis == null) {
+        absentSites.add(site);
+      } else {
+        long millis =
+            unfencedSinceMillis != null
+                ? unfencedSinceMillis
+                : contactMillis.applyAsLong(site.name());
+        startMillis =
+            Math.min(
+                startMillis,
+                millis != 0 ? millis : document.epochs().findEarliestContactMillis(site));
+      }
       if (readmissionMillis == null) {
         fenced = false;
       } else {
@@ -287,20 +298,32 @@ public record PromotionReport(
         new LossWindow(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis), fenced),
         windows,
         unansweredSites,
-        unfencedRemovedSites,
+        addUnfencedSites(unfencedRemovedSites, absentSites),
         partitions);
   }
 
-  /**
-   * Returns the start of the last epoch that {@code site} is known to have followed, or else of the
-   * first.
-   */
-  private static long findEarliestContactMillis(EpochState epochs, SiteMember site) {
-    return epochs.knownEpochs().stream()
-        .filter(record -> record.epoch() >= site.reconciledEpoch() && record.startMillis() != 0)
-        .mapToLong(EpochRecord::startMillis)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  /** Returns the names of those of {@code unanswered} that had not been removed. */
+  private static List<String> listMemberNames(List<SiteMember> unanswered) {
+    return unanswered.stream()
+        .filter(site -> site.state() == SiteMember.State.MEMBER)
+        .map(SiteMember::name)
+        .toList();
+  }
+
+  /** Returns {@code removedSites} with those of {@code sites} that were removed while silent. */
+  public static List<RemovedSite> addUnfencedSites(
+      List<RemovedSite> removedSites, List<SiteMember> sites) {
+    SortedMap<String, RemovedSite> sitesByName = new TreeMap<>();
+    for (SiteMember site : sites) {
+      Long sinceMillis = site.unfencedSinceMillis();
+      if (sinceMillis != null) {
+        sitesByName.put(
+            site.name(), new RemovedSite(site.name(), Instant.ofEpochMilli(sinceMillis)));
+      }
+    }
+    // An open window of a former source covers its later epochs too.
+    removedSites.forEach(site -> sitesByName.put(site.site(), site));
+    return List.copyOf(sitesByName.values());
   }
 
   /** Returns whether no later contact with another site can change this report. */

@@ -3,6 +3,7 @@ package io.headwater.cluster.model;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A site in the membership of the deployment.
@@ -14,6 +15,8 @@ import java.util.Objects;
  * @param reconciledEpoch the last epoch, since the last change of the members, in which the site
  *     was an exact copy without a quarantined key. All that it has served until then is in the
  *     history of that epoch.
+ * @param unfencedSinceMillis if the site did not answer at its removal, its last contact. It may
+ *     have been promoted by force since. Null once it has returned, and below cluster version 2.
  */
 public record SiteMember(
     String name,
@@ -21,7 +24,8 @@ public record SiteMember(
     Version changeRevision,
     boolean confirmed,
     long incarnation,
-    long reconciledEpoch) {
+    long reconciledEpoch,
+    @Nullable Long unfencedSinceMillis) {
   /** The incarnation of a site that has never been a voter, and so has served nothing. */
   public static final long NO_INCARNATION = 0;
 
@@ -43,7 +47,7 @@ public record SiteMember(
 
   public static SiteMember createNew(String name, State state) {
     return new SiteMember(
-        name, state, Version.ZERO, /* confirmed= */ false, NO_INCARNATION, Epochs.NONE);
+        name, state, Version.ZERO, /* confirmed= */ false, NO_INCARNATION, Epochs.NONE, null);
   }
 
   /** Returns whether the site, which now has {@code currentIncarnation}, has lost its disks. */
@@ -61,19 +65,38 @@ public record SiteMember(
 
   public SiteMember withState(State value, Version revision) {
     return new SiteMember(
-        name, value, revision, /* confirmed= */ false, incarnation, reconciledEpoch);
+        name,
+        value,
+        revision,
+        /* confirmed= */ false,
+        incarnation,
+        reconciledEpoch,
+        unfencedSinceMillis);
   }
 
   public SiteMember markConfirmed() {
     return new SiteMember(
-        name, state, changeRevision, /* confirmed= */ true, incarnation, reconciledEpoch);
+        name,
+        state,
+        changeRevision,
+        /* confirmed= */ true,
+        incarnation,
+        reconciledEpoch,
+        unfencedSinceMillis);
   }
 
   public SiteMember withIncarnation(long value) {
-    return new SiteMember(name, state, changeRevision, confirmed, value, reconciledEpoch);
+    return new SiteMember(
+        name, state, changeRevision, confirmed, value, reconciledEpoch, unfencedSinceMillis);
   }
 
   public SiteMember withReconciledEpoch(long value) {
-    return new SiteMember(name, state, changeRevision, confirmed, incarnation, value);
+    return new SiteMember(
+        name, state, changeRevision, confirmed, incarnation, value, unfencedSinceMillis);
+  }
+
+  public SiteMember withUnfencedSinceMillis(@Nullable Long value) {
+    return new SiteMember(
+        name, state, changeRevision, confirmed, incarnation, reconciledEpoch, value);
   }
 }

@@ -10,7 +10,6 @@ import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.EpochState;
 import io.headwater.cluster.model.OperationException;
 import io.headwater.cluster.model.PromotionReport;
-import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMembership;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.sites.PromiseRules;
@@ -152,7 +151,7 @@ final class PromotionPlanner {
     }
     return PromotionReport.createForecast(
             plan.candidacy().getEpoch(),
-            quorum.listUnansweredSites().stream().map(SiteMember::name).toList(),
+            quorum.listUnansweredSites(),
             refusal == null ? null : refusal.message(),
             forecasts)
         .includeSilentMembers(

@@ -111,11 +111,13 @@ public final class SwitchoverCoordinator {
             statuses -> {
               requireStreaming(statuses, target, Long.MAX_VALUE);
               List<RemovedSite> removedSites =
-                  PromotionReport.listRemovedSites(
-                      statuses.stream()
-                          .map(status -> status.replication().promotion())
-                          .filter(Objects::nonNull)
-                          .toList());
+                  PromotionReport.addUnfencedSites(
+                      PromotionReport.listRemovedSites(
+                          statuses.stream()
+                              .map(status -> status.replication().promotion())
+                              .filter(Objects::nonNull)
+                              .toList()),
+                      sites.getDocument().membership().sites());
               return runSwitchover(target, drainTimeout)
                   .thenApply(
                       epoch ->

@@ -120,8 +120,18 @@ public final class PromotionQuorum {
     return answers.keySet().stream().filter(site -> !site.equals(candidate)).toList();
   }
 
-  /** Returns the members that have not answered, or have lost their disks and what those knew. */
+  /** Returns the sites that may have been promoted in an epoch that no answer knows. */
   public List<SiteMember> listUnansweredSites() {
+    Stream<SiteMember> removedSites =
+        membership.sites().stream()
+            .filter(
+                site -> site.state() != SiteMember.State.MEMBER && !site.name().equals(candidate))
+            .filter(site -> site.unfencedSinceMillis() != null);
+    return Stream.concat(listUnansweredMembers().stream(), removedSites).toList();
+  }
+
+  /** Returns the members that have not answered, or have lost their disks and what those knew. */
+  private List<SiteMember> listUnansweredMembers() {
     return membership.sites().stream()
         .filter(site -> site.state() == SiteMember.State.MEMBER && !site.name().equals(candidate))
         .filter(
@@ -150,7 +160,7 @@ public final class PromotionQuorum {
             ? forkMembership.changeState(candidate, SiteMember.State.MEMBER)
             : forkMembership;
     boolean allEmpty =
-        listUnansweredSites().isEmpty()
+        listUnansweredMembers().isEmpty()
             && listReports().stream()
                 .allMatch(report -> report.membership().revision().epoch() == Epochs.NONE);
     for (SiteMember site : result.sites()) {

@@ -16,9 +16,12 @@ import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.model.WaitCause;
 import io.headwater.config.Address;
 import io.headwater.record.Epochs;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -87,12 +90,14 @@ public final class SinkMembership {
                 force || !permitsRemoval(document, name)
                     ? CompletableFuture.completedFuture(document)
                     : removal.awaitOtherCopy(document))
+        .thenCompose(document -> findUnfencedSinceMillis(document, name))
         .thenCompose(
-            _ ->
+            sinceMillis ->
                 context
                     .metadata()
                     .updateDocument(
-                        current -> removeSite(removal.requirePause(current), name, force)))
+                        current ->
+                            removeSite(removal.requirePause(current), name, force, sinceMillis)))
         .thenCompose(_ -> pollDocument(document -> force || !isRemovalPending(document, name)))
         .thenApply(
             document -> {
@@ -187,7 +192,48 @@ public final class SinkMembership {
                         }));
   }
 
-  private SiteMetadata removeSite(SiteMetadata document, String name, boolean force) {
+  /**
+   * Returns the last contact of the member {@code name}, unless it proves by an answer that it has
+   * no epoch that this source does not know.
+   */
+  private CompletableFuture<OptionalLong> findUnfencedSinceMillis(
+      SiteMetadata document, String name) {
+    SiteMember site = document.membership().findSite(name);
+    if (site == null
+        || site.state() != State.MEMBER
+        || name.equals(context.getSiteName())
+        || !document.epochs().isSource()
+        || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
+      return CompletableFuture.completedFuture(OptionalLong.empty());
+    }
+    long earliestMillis =
+        Math.min(
+            document.epochs().findEarliestContactMillis(site),
+            context.control().clock().getWallTimeMillis());
+    SinkSettings settings = document.getSinkSettings(name);
+    if (settings.readmissionMillis() == null
+        && document.epochs().unansweredSites().stream()
+            .anyMatch(unanswered -> unanswered.name().equals(name))) {
+      return CompletableFuture.completedFuture(
+          OptionalLong.of(
+              Objects.requireNonNullElse(settings.lastContactMillis(), earliestMillis)));
+    }
+    return queries
+        .requestReport(name)
+        .thenCombine(
+            queries.getContactTimes().requestTimes(),
+            (report, times) -> {
+              if (report.isEmpty()) {
+                return OptionalLong.of(times.getOrDefault(name, earliestMillis));
+              }
+              return report.get().getPromise() > document.epoch()
+                  ? OptionalLong.of(earliestMillis)
+                  : OptionalLong.empty();
+            });
+  }
+
+  private SiteMetadata removeSite(
+      SiteMetadata document, String name, boolean force, OptionalLong unfencedSinceMillis) {
     requireOtherSite(document, name);
     // An emptied site would refuse the connections of name, which may be the current source.
     if (document.epoch() == Epochs.NONE) {
@@ -205,8 +251,14 @@ public final class SinkMembership {
       throw createPendingError(document);
     }
     SiteMetadata.Drain drain = document.drain();
+    SiteMembership membership = document.membership();
+    if (unfencedSinceMillis.isPresent()) {
+      membership =
+          membership.updateSite(
+              name, site -> site.withUnfencedSinceMillis(unfencedSinceMillis.getAsLong()));
+    }
     return document
-        .withMembership(document.membership().changeState(name, State.REMOVED))
+        .withMembership(membership.changeState(name, State.REMOVED))
         .updateSinkSettings(name, SinkSettings::clearOrders)
         .withDrain(drain != null && drain.target().equals(name) ? null : drain);
   }

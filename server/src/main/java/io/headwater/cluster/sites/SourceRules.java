@@ -29,7 +29,9 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
             .updateSite(
                 context.getSiteName(),
                 site ->
-                    site.withIncarnation(document.siteId()).withReconciledEpoch(document.epoch()));
+                    site.withIncarnation(document.siteId())
+                        .withReconciledEpoch(document.epoch())
+                        .withUnfencedSinceMillis(null));
     for (SiteEntry site : document.sites()) {
       if (membership.findSite(site.name()) == null) {
         membership = membership.changeState(site.name(), State.JOINING);
@@ -204,7 +206,11 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
           membership.updateSite(site, member -> member.withReconciledEpoch(document.epoch()));
     }
     membership =
-        membership.updateSite(site, member -> member.withIncarnation(report.incarnation()));
+        membership.updateSite(
+            site,
+            member ->
+                (repaired ? member.withUnfencedSinceMillis(null) : member)
+                    .withIncarnation(report.incarnation()));
     boolean forced = document.getSinkSettings(site).isForcedAddition();
     SiteMember added = membership.findSite(site);
     // A report from before the addition may precede a promotion of that site in a drill.

@@ -39,7 +39,10 @@ class PromotionReportTest {
             1, "b", 200, 300, /* closed= */ true, /* inherited= */ false);
     PromotionReport report =
         PromotionReport.createForecast(
-            2, List.of("b"), null, new TreeMap<>(Map.of(0, createPromotion(200, closed))));
+            2,
+            List.of(document.membership().findSite("b")),
+            null,
+            new TreeMap<>(Map.of(0, createPromotion(200, closed))));
     assertThat(report.lossWindow().sourceFenced()).isTrue();
 
     PromotionReport covered =

@@ -1,11 +1,11 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
 import io.headwater.cluster.model.PromotionReport.EpochWindow;
 import io.headwater.cluster.model.PromotionReport.LossWindow;
+import io.headwater.cluster.model.PromotionReport.RemovedSite;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.replication.protocol.SourceMessage;
 import java.time.Duration;
@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -228,22 +229,68 @@ final class LossWindowTest {
     assertThat(window.start()).isBetween(contactTime.minusSeconds(6), writeTime);
   }
 
-  @Test
-  void switchoverInheritsTheOpenWindowOfARemovedSilentMember() {
-    sites.runForSeconds(5);
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void laterReportsNameARemovedSilentMemberUntilItIsAddedAgain(
+      boolean promotedBeforeRemoval, boolean wiped) {
+    Site source = promotedBeforeRemoval ? sites.siteC : sites.siteA;
+    Site target = promotedBeforeRemoval ? sites.siteA : sites.siteC;
+    sites.runForSeconds(30);
+    Instant contactTime = sites.getWallTime(source);
     sites.isolateSite(sites.siteB);
     sites.forcePromotion(sites.siteB, 0);
-    writeKey(sites.siteB);
+    Instant writeTime = sites.getWallTime(source);
+    Instant remoteWriteTime = writeKey(sites.siteB);
     sites.runForSeconds(5);
-    sites.promoteSite(sites.siteC, 0);
-    sites.removeSink(sites.siteC, sites.siteB, /* force= */ false);
+    if (promotedBeforeRemoval) {
+      sites.promoteSite(source, 0);
+    }
+    sites.removeSink(source, sites.siteB, /* force= */ false);
     sites.runForSeconds(5);
 
-    sites.switchSource(sites.siteC, sites.siteA);
+    sites.switchSource(source, target);
+    PromotionReport switchover = getReport(target);
+    sites.runForSeconds(5);
+    PromotionReport forecast = sites.runCommand(source, site -> site.promoteSite(true, 0));
+    PromotionReport promotion = sites.promoteSite(source, 0);
 
-    LossWindow window = getReport(sites.siteA).lossWindow();
-    assertStillFails(
-        792, "sourceFenced", () -> assertThat(window.sourceFenced()).as("sourceFenced").isFalse());
+    for (PromotionReport report : List.of(switchover, forecast, promotion)) {
+      assertThat(report.lossWindow().sourceFenced()).as("sourceFenced").isFalse();
+      assertThat(report.unfencedRemovedSites())
+          .singleElement()
+          .returns(sites.siteB.name, RemovedSite::site)
+          .satisfies(
+              site -> assertThat(site.start()).isBetween(contactTime.minusSeconds(6), writeTime));
+    }
+
+    assertThat(promotion.lossWindow().start()).isAfter(writeTime);
+
+    if (wiped) {
+      sites.wipeSite(sites.siteB);
+    }
+    sites.deployment.network.healAll();
+    sites.addSink(source, sites.siteB, /* force= */ true);
+    sites.checkConvergence();
+    sites.runForSeconds(10);
+
+    PromotionReport report = getReport(source);
+    assertThat(report.unfencedRemovedSites()).isEmpty();
+    assertThat(report.lossWindow().sourceFenced()).isTrue();
+    assertThat(wiped ? writeTime : remoteWriteTime)
+        .isBetween(report.lossWindow().start(), report.lossWindow().end());
+    sites.switchSource(source, target);
+    sites.runForSeconds(10);
+    assertThat(getReport(target).lossWindow().sourceFenced()).isTrue();
+  }
+
+  @Test
+  void removalOfAnAnsweringSinkLeavesLaterWindowsFinal() {
+    sites.removeSink(sites.siteA, sites.siteB, /* force= */ false);
+    sites.runForSeconds(5);
+
+    sites.switchSource(sites.siteA, sites.siteC);
+
+    assertThat(getReport(sites.siteC).lossWindow().sourceFenced()).isTrue();
   }
 
   @ParameterizedTest
