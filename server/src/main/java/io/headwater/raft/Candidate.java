@@ -131,7 +131,7 @@ final class Candidate implements Role {
     // A recovering candidate could have led in this term before, and been voted for then.
     return !replica.isRecovering()
         && Memberships.hasQuorum(
-            replica.getMembership().voters(),
+            replica.getMembership(),
             nodeId -> {
               VoteResponse vote = responses.get(nodeId);
               return vote != null && vote.granted() && vote.recoveryId() == 0;
@@ -180,8 +180,8 @@ final class Candidate implements Role {
   }
 
   private boolean hasMajorityWith(Predicate<Integrity> condition) {
-    return Memberships.hasQuorum(
-        replica.getMembership().voters(),
+    return Memberships.hasAnyMajority(
+        replica.getMembership(),
         nodeId -> {
           VoteResponse vote = responses.get(nodeId);
           return vote != null && condition.test(vote.integrity());

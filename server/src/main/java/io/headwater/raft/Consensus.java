@@ -26,6 +26,12 @@ public interface Consensus {
    */
   void markGroupExisting(int groupId);
 
+  /**
+   * Lets this node's leaders change several voters in one step, through a {@link Membership.Joint}.
+   * Call it once every node of the site can read such entries.
+   */
+  void enableJointConsensus();
+
   /** Stops the local replica of {@code groupId} and releases its part of the log. */
   void removeGroup(int groupId);
 }

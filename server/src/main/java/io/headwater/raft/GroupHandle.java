@@ -81,12 +81,12 @@ final class GroupHandle implements RaftGroup {
   }
 
   @Override
-  public void changeMembership(Membership target) {
+  public void changeMembership(Membership target, boolean awaitsTransfer) {
     if (target.voters().isEmpty()) {
       throw new IllegalArgumentException("target=" + target + " has no voter");
     }
     Membership normalized = Memberships.create(target.voters(), target.learners());
-    submitToLeader(leader -> leader.setTargetMembership(normalized));
+    submitToLeader(leader -> leader.setTargetMembership(normalized, awaitsTransfer));
   }
 
   @Override

@@ -67,6 +67,9 @@ final class HostContext {
   private long snapshotIdleNanos;
   private long slowStartNanos;
 
+  /** See {@link Consensus#enableJointConsensus}. */
+  volatile boolean jointConsensusEnabled;
+
   /** See {@link RaftHost#prepareStop}. */
   volatile boolean stopping;
 

@@ -57,6 +57,10 @@ final class Leader implements Role {
   private int handoverNodeId;
   private int handoverTicks;
   private @Nullable Membership targetMembership;
+
+  /** See {@link RaftGroup#changeMembership(Membership, boolean)}. */
+  private boolean awaitsTransfer;
+
   private @Nullable SnapshotSender snapshotSender;
   private long nextSnapshotTick;
 
@@ -183,22 +187,20 @@ final class Leader implements Role {
     if (replica.getCommitIndex() == log.getLastIndex()) {
       return;
     }
-    List<Integer> voters = replica.getMembership().voters();
-    long[] matchIndexes = new long[voters.size()];
-    for (int position = 0; position < matchIndexes.length; position++) {
-      FollowerProgress follower = findFollower(voters.get(position));
-      if (follower == null) {
-        matchIndexes[position] = durableIndex;
-      } else if (follower.countsTowardQuorum()) {
-        matchIndexes[position] = follower.getMatchIndex();
-      }
-    }
-    Arrays.sort(matchIndexes);
-    long quorumIndex = matchIndexes[voters.size() - Memberships.getQuorumSize(voters)];
+    long quorumIndex =
+        Memberships.computeQuorumIndex(replica.getMembership(), this::getCountedMatchIndex);
     if (quorumIndex >= firstIndexOfTerm && quorumIndex > replica.getCommitIndex()) {
       replica.advanceCommitIndex(quorumIndex);
       queueCommitNotice();
     }
+  }
+
+  private long getCountedMatchIndex(int nodeId) {
+    FollowerProgress follower = findFollower(nodeId);
+    if (follower == null) {
+      return durableIndex;
+    }
+    return follower.countsTowardQuorum() ? follower.getMatchIndex() : 0;
   }
 
   /**
@@ -249,7 +251,7 @@ final class Leader implements Role {
       }
     }
     commitNoticeDue = true;
-    if (!Memberships.hasQuorum(replica.getMembership().voters(), this::supportsQuorum)) {
+    if (!Memberships.hasQuorum(replica.getMembership(), this::supportsQuorum)) {
       stepDown("no majority responds");
     } else if (handingOver) {
       if (++handoverTicks > Ticks.HANDOVER_TIMEOUT) {
@@ -351,8 +353,9 @@ final class Leader implements Role {
     }
   }
 
-  void setTargetMembership(Membership target) {
+  void setTargetMembership(Membership target, boolean awaitsTransfer) {
     targetMembership = target;
+    this.awaitsTransfer = awaitsTransfer;
   }
 
   private void advanceMembership() {
@@ -364,14 +367,15 @@ final class Leader implements Role {
       return;
     }
     Membership current = replica.getMembership();
-    Membership next = Memberships.planStep(current, target, localNodeId, this::isCurrent);
+    Membership next = Memberships.planStep(current, target, localNodeId, replica.context.jointConsensusEnabled, this::isCurrent);
     if (!next.equals(current)) {
       LOGGER.info("{} changes to {}", replica, next);
       appendEntry(true, replica.getConfiguration().withMembership(next).encodePayload());
       updateFollowers();
     } else if (current.equals(target)) {
       targetMembership = null;
-    } else if (!target.voters().contains(localNodeId)
+    } else if (!awaitsTransfer
+        && !target.voters().contains(localNodeId)
         && current.voters().containsAll(target.voters())) {
       target.voters().stream().filter(this::isCurrent).findFirst().ifPresent(this::startHandover);
     }

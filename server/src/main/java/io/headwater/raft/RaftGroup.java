@@ -36,9 +36,12 @@ public interface RaftGroup {
       @Nullable ElectionFailure electionFailure) {
     /** Returns, on the leader, by how many the current voters exceed a majority, or 0. */
     public int countSpareVoters() {
-      List<Integer> voters = membership.voters();
-      long currentCount = voters.stream().filter(currentNodeIds::contains).count();
-      return (int) Math.max(0, currentCount - Memberships.getQuorumSize(voters));
+      return Math.max(0, Memberships.countSpareVoters(membership, currentNodeIds::contains));
+    }
+
+    /** Returns, on the leader, whether the current voters form a quorum. */
+    public boolean hasCurrentQuorum() {
+      return Memberships.hasQuorum(membership, currentNodeIds::contains);
     }
 
     /** Returns {@link #electionFailure} if the logs of a majority have lost records. */
@@ -79,7 +82,15 @@ public interface RaftGroup {
   void transferLeadership(int nodeId);
 
   /** Asks the leader to move the group to {@code target}; {@link #getStatus} shows the progress. */
-  void changeMembership(Membership target);
+  default void changeMembership(Membership target) {
+    changeMembership(target, false);
+  }
+
+  /**
+   * @param awaitsTransfer whether a leader that {@code target} omits waits for {@link
+   *     #transferLeadership}. Otherwise it hands over by itself, without finishing its proposals.
+   */
+  void changeMembership(Membership target, boolean awaitsTransfer);
 
   /**
    * Reports that the state machine is damaged and ignores further entries. The replica stops

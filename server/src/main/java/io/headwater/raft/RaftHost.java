@@ -115,6 +115,11 @@ public final class RaftHost implements Consensus {
     context.requests.submit(() -> context.existingGroupIds.add(groupId));
   }
 
+  @Override
+  public void enableJointConsensus() {
+    context.jointConsensusEnabled = true;
+  }
+
   /** Also deletes the log of a group that was not started since the last restart. */
   @Override
   public void removeGroup(int groupId) {

@@ -132,7 +132,7 @@ final class ReadIndexTracker {
       sendProbe(leaderNodeId);
       if (!replica.isRecovering()
           && Memberships.hasQuorum(
-              voters, nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
+              replica.getMembership(), nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
         return;
       }
     } else if (!(replica.getRole() instanceof Leader)) {
@@ -157,6 +157,7 @@ final class ReadIndexTracker {
     // While entries go to every voter anyway, the fastest reply costs little.
     if (localIndex < 0
         || busyInLastTick
+        || replica.getMembership().joint() != null
         || !(replica.getRole() instanceof Leader)
         || !replica.context.requests.tryAddToNextBatch(() -> probeAllIfOpen(roundId))) {
       return false;
@@ -197,7 +198,7 @@ final class ReadIndexTracker {
     boolean confirmed =
         commitIndex > 0
             && Memberships.hasQuorum(
-                replica.getMembership().voters(),
+                replica.getMembership(),
                 nodeId ->
                     nodeId == localNodeId
                         ? !replica.isRecovering()

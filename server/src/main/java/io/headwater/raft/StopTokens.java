@@ -77,10 +77,11 @@ final class StopTokens {
   void saveToken() {
     List<Integer> holders =
         receipts.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
-    List<Integer> voters = replica.getMembership().voters();
-    int quorumSize = Memberships.getQuorumSize(voters);
-    if (holders.size() + 1 == quorumSize
-        && quorumSize < voters.size()
+    Membership membership = replica.getMembership();
+    if (Memberships.hasQuorum(
+            membership, nodeId -> nodeId == replica.context.localNodeId || holders.contains(nodeId))
+        && !Memberships.hasAnyMajority(membership, holders::contains)
+        && holders.size() + 1 < membership.voters().size()
         && !isGroupStopping(holders)) {
       replica.log.saveStopToken(new StopToken(depositedValue, holders));
     }

@@ -1,12 +1,12 @@
 package io.headwater.node;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.cluster.membership.MembershipOperations;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.keyspace.Topology;
+import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -86,23 +86,25 @@ class ZoneTest {
 
   @Test
   void partitionSurvivesTheLossOfAZoneDuringAMoveWithinIt() {
+    startSite(6, 6, "replication_factor = 3");
+
     crashZoneDuringMove();
 
+    assertThat(deployment.getStatus("a-2").unavailablePartitions()).isEmpty();
+    assertThat(KEYS).allMatch(key -> deployment.hasKey("a-2", key));
     deployment.awaitResult(
-        deployment.getOperations("a-2").getMembership().evacuateNodes(List.of(), "z1", false));
-    deployment.simulator.runFor(Duration.ofSeconds(30));
-
-    List<Integer> partitions = deployment.getStatus("a-2").unavailablePartitions();
-    assertStillFails(
-        694,
-        "unavailable partitions",
-        () -> assertThat(partitions).as("unavailable partitions").isEmpty());
+        deployment.getOperations("a-2").getMembership().evacuateNodes(List.of(), "z1", true));
+    deployment.waitForStatus("a-2", status -> status.failureTolerance().failureTolerance() == 1);
+    assertThat(KEYS).allMatch(key -> deployment.hasKey("a-2", key));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void emptyNodesRepairAZoneThatWasLostDuringAMove(boolean evacuated) {
+    startSite(6, 6, "replication_factor = 3");
+    reinstallWithClusterVersionOne();
     crashZoneDuringMove();
+    assertThat(deployment.getStatus("a-2").unavailablePartitions()).isNotEmpty();
     if (evacuated) {
       deployment.awaitResult(
           deployment.getOperations("a-2").getMembership().evacuateNodes(List.of(), "z1", false));
@@ -138,9 +140,24 @@ class ZoneTest {
     assertRefused(List.of(), "z2", "evacuating a-2 would leave 2 active nodes");
   }
 
+  /** Such a site changes one voter at a time. */
+  private void reinstallWithClusterVersionOne() {
+    List<String> names = List.copyOf(deployment.hosts.keySet());
+    names.forEach(deployment::crashNode);
+    deployment.siteMarkers.clear();
+    for (String name : names) {
+      var host = new CoreDeployment.Host();
+      host.supportedVersions = new ClusterVersionRange(1, 1);
+      deployment.hosts.put(name, host);
+      deployment.startNode(name);
+    }
+    deployment.createSource("a-1");
+    deployment.waitUntilReady();
+    deployment.simulator.runFor(Duration.ofSeconds(2));
+  }
+
   /** Replaces a-1 by a-7, and crashes their zone while a partition has both as voters. */
   private void crashZoneDuringMove() {
-    startSite(6, 6, "replication_factor = 3");
     KEYS.forEach(key -> deployment.writeKey("a-2", key));
     String configText =
         deployment.getConfigText("a-7") + addZones(deployment.configs.formatMember("a-7"));

@@ -21,6 +21,11 @@ class RaftSimulationTest {
   }
 
   @Test
+  void keepsOneHistoryWithJointConsensus() {
+    runSeeds(LongStream.range(0, 300).map(index -> RandomFaultRun.FIRST_JOINT_SEED + index));
+  }
+
+  @Test
   void passesSeedsThatOnceFailed() {
     // A follower whose state machine was ahead of its log refused the entries that it waited for.
     runSeeds(LongStream.of(151, 365, 1247, 2156, 2703));

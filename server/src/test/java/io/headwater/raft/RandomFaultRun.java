@@ -26,6 +26,9 @@ final class RandomFaultRun {
   /** From this seed on, a fixed minority moves between hosts instead of losing power or data. */
   static final long FIRST_HOST_CHANGE_SEED = 1_000_000;
 
+  /** From this seed on, memberships change by joint consensus, and every fourth changes hosts. */
+  static final long FIRST_JOINT_SEED = 2_000_000;
+
   private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
 
   /** Thrown inside a sync to stop the process between a write and its sync. */
@@ -50,7 +53,7 @@ final class RandomFaultRun {
   RandomFaultRun(long seed) {
     var setup = new SplittableRandom(~seed);
     int nodeCount = setup.nextBoolean() ? 3 : 5;
-    changesMembership = setup.nextInt(3) == 0;
+    changesMembership = setup.nextInt(3) == 0 || seed >= FIRST_JOINT_SEED;
     voterCount = changesMembership ? 3 : nodeCount;
     meanFaultGapMillis = 100 << setup.nextInt(5);
     meanRequestGapMillis = 8 << setup.nextInt(4);
@@ -59,6 +62,7 @@ final class RandomFaultRun {
         new SimulatedSite(
             seed, config, changesMembership ? 5 : nodeCount, voterCount, 1 + setup.nextInt(3));
     site.maxRetainedBytes = List.of(0, 8192, 1 << 20).get(Math.floorMod(seed, 3));
+    site.jointConsensusEnabled = seed >= FIRST_JOINT_SEED;
     simulator = site.simulator;
     random = simulator.getRandom();
     List<Runnable> allFaults =
@@ -81,7 +85,7 @@ final class RandomFaultRun {
             this::destroyData,
             this::destroyData,
             this::damageStateMachine);
-    if (seed >= FIRST_HOST_CHANGE_SEED) {
+    if (seed >= FIRST_HOST_CHANGE_SEED && (seed < FIRST_JOINT_SEED || seed % 4 == 0)) {
       allFaults =
           List.of(
               () -> killNode(pickNode()),
@@ -97,6 +101,9 @@ final class RandomFaultRun {
     allFaults.stream().filter(_ -> setup.nextInt(3) > 0).forEach(faults::add);
     faults.add(() -> stopCleanly(pickNode()));
     faults.add(changesMembership ? this::changeMembership : this::transferLeadership);
+    if (site.jointConsensusEnabled) {
+      faults.addAll(Collections.nCopies(faults.size() / 2, this::interruptMembershipChange));
+    }
   }
 
   /** Returns the trace hash of the run. */
@@ -296,6 +303,19 @@ final class RandomFaultRun {
           .get(groupId)
           .changeMembership(Memberships.create(nodeIds.subList(0, targetVoterCount), members));
     }
+  }
+
+  /** A joint membership lasts for one tick, unless a fault prolongs it. */
+  private void interruptMembershipChange() {
+    changeMembership();
+    Runnable fault = faults.get(random.nextInt(faults.size()));
+    simulator.schedule(
+        drawDuration(200),
+        () -> {
+          if (faultPhase) {
+            fault.run();
+          }
+        });
   }
 
   private void backUpNode() {

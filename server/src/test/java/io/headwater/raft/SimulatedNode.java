@@ -83,6 +83,9 @@ final class SimulatedNode {
             site.simulator.splitRandom());
     hostCreationHook.run();
     host.setMaxRetainedBytes(site.maxRetainedBytes);
+    if (site.jointConsensusEnabled) {
+      host.enableJointConsensus();
+    }
     groups.clear();
     machines.clear();
     for (int groupId = 0; groupId < site.checkers.size(); groupId++) {

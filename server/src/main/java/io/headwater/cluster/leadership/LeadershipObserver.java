@@ -50,6 +50,11 @@ public final class LeadershipObserver implements Consensus {
   }
 
   @Override
+  public void enableJointConsensus() {
+    delegate.enableJointConsensus();
+  }
+
+  @Override
   public void removeGroup(int groupId) {
     delegate.removeGroup(groupId);
     listener.onLeadershipChanged(groupId, 0);

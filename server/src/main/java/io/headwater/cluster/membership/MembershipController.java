@@ -81,7 +81,7 @@ public final class MembershipController {
       group.changeMembership(
           document
               .layout()
-              .createMetadataMembership(chooseMetadataVoters(document.layout(), current.voters())));
+              .createMetadataMembership(chooseMetadataVoters(document.layout(), current.getNewVoters())));
     }
   }
 

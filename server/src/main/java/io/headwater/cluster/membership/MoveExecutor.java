@@ -116,9 +116,7 @@ public final class MoveExecutor {
               }
               // A leader that must leave stays a voter until it has finished its writes and handed
               // over.
-              group.changeMembership(
-                  new Membership(
-                      SiteLayout.appendElement(voters, context.getLocalNodeId()), List.of()));
+              group.changeMembership(target, /* awaitsTransfer= */ true);
               if (move != null
                   && hasCommitted(status, target)
                   && !completions.containsKey(partition)) {

@@ -57,9 +57,7 @@ public final class PartitionLeader {
 
   /** Returns whether a majority of the voters responds and holds the committed entries. */
   public boolean hasCurrentMajority() {
-    RaftGroup.Status status = group.getStatus();
-    List<Integer> voters = status.membership().voters();
-    return 2 * voters.stream().filter(status.currentNodeIds()::contains).count() > voters.size();
+    return group.getStatus().hasCurrentQuorum();
   }
 
   public ReplicaView getReplica() {
