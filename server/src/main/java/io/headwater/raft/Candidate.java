@@ -116,6 +116,7 @@ final class Candidate implements Role {
       return;
     }
     if (preVote) {
+      LOGGER.info("{} starts an election, because it has no leader", replica);
       new Candidate(replica, false, responses, null).startElection();
       return;
     }

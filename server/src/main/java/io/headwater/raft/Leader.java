@@ -367,7 +367,9 @@ final class Leader implements Role {
       return;
     }
     Membership current = replica.getMembership();
-    Membership next = Memberships.planStep(current, target, localNodeId, replica.context.jointConsensusEnabled, this::isCurrent);
+    Membership next =
+        Memberships.planStep(
+            current, target, localNodeId, replica.context.jointConsensusEnabled, this::isCurrent);
     if (!next.equals(current)) {
       LOGGER.info("{} changes to {}", replica, next);
       appendEntry(true, replica.getConfiguration().withMembership(next).encodePayload());

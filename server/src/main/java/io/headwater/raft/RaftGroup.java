@@ -87,6 +87,8 @@ public interface RaftGroup {
   }
 
   /**
+   * Also says who starts the handover of a leader that is being removed.
+   *
    * @param awaitsTransfer whether a leader that {@code target} omits waits for {@link
    *     #transferLeadership}. Otherwise it hands over by itself, without finishing its proposals.
    */

@@ -132,7 +132,8 @@ final class ReadIndexTracker {
       sendProbe(leaderNodeId);
       if (!replica.isRecovering()
           && Memberships.hasQuorum(
-              replica.getMembership(), nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
+              replica.getMembership(),
+              nodeId -> nodeId == localNodeId || nodeId == follower.leaderNodeId)) {
         return;
       }
     } else if (!(replica.getRole() instanceof Leader)) {

@@ -81,7 +81,8 @@ public final class MembershipController {
       group.changeMembership(
           document
               .layout()
-              .createMetadataMembership(chooseMetadataVoters(document.layout(), current.getNewVoters())));
+              .createMetadataMembership(
+                  chooseMetadataVoters(document.layout(), current.getNewVoters())));
     }
   }
 
