@@ -57,6 +57,32 @@ class BusyNodeTest {
         .isTrue();
   }
 
+  @Test
+  void statusAndReadinessWaitForALongTaskOfALeader() {
+    stallPartitionSchedulers(Duration.ofSeconds(2));
+    SiteStatus status = deployment.getStatus("a-1");
+    assertThat(status.unavailablePartitions()).isEmpty();
+    assertThat(status.acceptingWrites()).isTrue();
+
+    stallPartitionSchedulers(Duration.ofSeconds(2));
+    assertThat(deployment.awaitResult(deployment.getOperations("a-1").isAcceptingWrites()))
+        .isTrue();
+  }
+
+  @Test
+  void statusReportsPartitionsWhoseTaskHangs() {
+    stallPartitionSchedulers(Duration.ofMinutes(1));
+
+    assertThat(deployment.getStatus("a-1").unavailablePartitions()).hasSize(6);
+  }
+
+  private void stallPartitionSchedulers(Duration duration) {
+    for (var host : deployment.hosts.values()) {
+      host.partitionSchedulers.forEach(
+          scheduler -> host.process.stallScheduler(scheduler.getPriorityView(), duration));
+    }
+  }
+
   /** Runs each task after {@link #queueingDelay}, as if the workers served other schedulers. */
   private final class BusyScheduler implements Scheduler {
     private final Scheduler delegate;

@@ -71,6 +71,22 @@ public final class CallClient {
   }
 
   /**
+   * Like {@link #callLeaders}, but {@code timeout} restarts whenever a leader reports that it is
+   * working, until {@code maxDuration} has passed.
+   */
+  public <A, R> CompletableFuture<CallResults<R>> callBusyLeaders(
+      Procedure<A, R> procedure,
+      A argument,
+      List<Integer> groupIds,
+      Duration timeout,
+      Duration maxDuration) {
+    var call =
+        new Call<>(procedure, argument, leaderLookup, CallClient::describeGroup, timeout, false);
+    call.extensionEndNanos = context.computeDeadline(maxDuration.minus(timeout));
+    return call.start(groupIds);
+  }
+
+  /**
    * Like {@link #callLeaders}, but waits for as long as the leaders report that they are working.
    */
   public <A, R> CompletableFuture<CallResults<R>> awaitLeaders(
@@ -155,6 +171,9 @@ public final class CallClient {
     private final Map<Integer, HeldLease> leasesByNodeId = new TreeMap<>();
     private long earliestEndNanos = context.clock().getNanoTime();
     private boolean timedOut;
+
+    /** Until this time, {@code RUNNING} restarts the timeout of its target. */
+    private long extensionEndNanos = earliestEndNanos;
 
     Call(
         Procedure<?, R> procedure,
@@ -245,7 +264,7 @@ public final class CallClient {
       }
       switch (outcome.code()) {
         case RUNNING -> {
-          if (answerRestartsTimeout) {
+          if (answerRestartsTimeout || !context.hasPassed(extensionEndNanos)) {
             attempt.deadlineNanos = context.computeDeadline(timeout);
           }
         }

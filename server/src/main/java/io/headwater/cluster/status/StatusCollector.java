@@ -40,6 +40,12 @@ public final class StatusCollector {
   /** Leaves time to answer within a second when a node is down. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(800);
 
+  /**
+   * For a leader whose node answers, but whose current task is long. By then its clients get
+   * errors, and the dashboard waits for 3 s.
+   */
+  private static final Duration BUSY_LEADER_TIMEOUT = Duration.ofMillis(2500);
+
   /** Covers an election. */
   private static final Duration CONFIRMED_STATUS_TIMEOUT = Duration.ofSeconds(5);
 
@@ -166,7 +172,7 @@ public final class StatusCollector {
     }
     if (writeCheck.isDone()) {
       writeCheck =
-          callPartitions(GET_STATUS, STATUS_TIMEOUT)
+          callStatusProcedure()
               .thenApply(
                   results ->
                       results.errors().isEmpty()
@@ -200,9 +206,14 @@ public final class StatusCollector {
         procedure, "", metadata.getDocument().placement().getPartitions(), timeout);
   }
 
+  private CompletableFuture<CallResults<ReplicationStatus>> callStatusProcedure() {
+    List<Integer> partitions = metadata.getDocument().placement().getPartitions();
+    return calls.callBusyLeaders(GET_STATUS, "", partitions, STATUS_TIMEOUT, BUSY_LEADER_TIMEOUT);
+  }
+
   private CompletableFuture<CallResults<ReplicationStatus>> queryPartitions() {
     long requestNanos = context.clock().getNanoTime();
-    return callPartitions(GET_STATUS, STATUS_TIMEOUT)
+    return callStatusProcedure()
         .thenApply(
             results -> {
               results
