@@ -3,6 +3,7 @@ package io.headwater.runtime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -10,6 +11,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * one batch per interval. One worker runs that batch, and another joins only if a scheduler has
  * waited for half an interval. Otherwise each scheduler with tasks gets a worker at once.
  *
- * <p>A task that waits in {@link #runBlocking} holds only its own scheduler. A spare thread
+ * <p>A task that waits in {@link #callBlocking} holds only its own scheduler. A spare thread
  * replaces its worker (journal/decisions/cache-misses.md).
  *
  * <p>The tasks of {@link Scheduler#getPriorityView} need no worker. They wait only for the current
@@ -81,7 +83,9 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private boolean workerStarting;
   private long lastBatchNanos;
   private long lastWakeupNanos;
-  private long startedSliceCount;
+
+  /** Counts started slices and finished blocking calls. */
+  private long progressCount;
 
   /**
    * Starts {@code workerCount} daemon threads.
@@ -109,21 +113,31 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   }
 
   /**
-   * Runs {@code action}, which waits for other threads or a delay. On a worker of any pool, other
-   * schedulers get another thread meanwhile. Calls may be nested.
+   * Returns the result of {@code call}, which may wait for a disk, other threads or a delay. On a
+   * worker of any pool, other schedulers get another thread meanwhile, and its end counts as
+   * progress. Calls may be nested.
    */
-  public static void runBlocking(Runnable action) {
+  public static <T extends @Nullable Object> T callBlocking(Supplier<T> call) {
     Worker worker = CURRENT_WORKER.get();
-    if (worker == null || worker.blocked) {
-      action.run();
-      return;
+    if (worker == null) {
+      return call.get();
     }
     worker.beginBlocking();
     try {
-      action.run();
+      return call.get();
     } finally {
       worker.endBlocking();
     }
+  }
+
+  /** See {@link #callBlocking}. */
+  public static void runBlocking(Runnable action) {
+    var _ =
+        callBlocking(
+            () -> {
+              action.run();
+              return true;
+            });
   }
 
   /** Returns a new scheduler. Its tasks run one at a time, but not always on the same thread. */
@@ -295,16 +309,19 @@ public final class WorkerPool implements PollListener, AutoCloseable {
   private final class Worker {
     final Thread thread;
     volatile boolean woken;
-    boolean blocked;
+    int blockingDepth;
+    @Nullable TaskQueue currentQueue;
 
     Worker(String threadName) {
       thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runUntilStopped);
     }
 
     void beginBlocking() {
+      if (blockingDepth++ > 0) {
+        return;
+      }
       Worker replacement;
       synchronized (WorkerPool.this) {
-        blocked = true;
         blockedCount++;
         if (!stopped
             && workers.size() < maxRunningCount + Math.min(blockedCount, MAX_SPARE_WORKER_COUNT)) {
@@ -317,8 +334,8 @@ public final class WorkerPool implements PollListener, AutoCloseable {
 
     void endBlocking() {
       synchronized (WorkerPool.this) {
-        blocked = false;
-        blockedCount--;
+        blockedCount -= --blockingDepth == 0 ? 1 : 0;
+        Objects.requireNonNull(currentQueue).progressNumber = ++progressCount;
       }
     }
 
@@ -370,7 +387,8 @@ public final class WorkerPool implements PollListener, AutoCloseable {
           return null;
         }
         next.state = State.RUNNING;
-        next.sliceNumber = ++startedSliceCount;
+        currentQueue = next;
+        next.progressNumber = ++progressCount;
         next.sliceEndNanos = nowNanos + TIME_SLICE_NANOS;
         additionalWorker = takeNeededWorker(nowNanos);
       }
@@ -392,7 +410,7 @@ public final class WorkerPool implements PollListener, AutoCloseable {
 
     long waitStartNanos;
     long sliceEndNanos;
-    long sliceNumber;
+    long progressNumber;
 
     @Override
     public void execute(Runnable task) {
@@ -419,11 +437,11 @@ public final class WorkerPool implements PollListener, AutoCloseable {
       return priorityView;
     }
 
-    /** A scheduler that waits for a worker advances whenever any worker takes its next slice. */
+    /** A scheduler that waits for a worker advances whenever any other does. */
     @Override
     public long getProgressToken() {
       synchronized (WorkerPool.this) {
-        return state == State.RUNNING ? sliceNumber : startedSliceCount;
+        return state == State.RUNNING ? progressNumber : progressCount;
       }
     }
 

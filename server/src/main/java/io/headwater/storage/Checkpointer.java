@@ -1,5 +1,6 @@
 package io.headwater.storage;
 
+import io.headwater.runtime.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,7 +57,7 @@ final class Checkpointer {
   void enforceBounds(int changeCount) {
     if (exceedsShares(1)) {
       if (exceedsShares(2)) {
-        writeCheckpointIfAbove(2);
+        WorkerPool.runBlocking(() -> writeCheckpointIfAbove(2));
       } else if (!requested.getAndSet(true)) {
         engine.runInBackground(
             () -> {

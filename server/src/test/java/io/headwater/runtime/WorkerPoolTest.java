@@ -114,6 +114,23 @@ class WorkerPoolTest {
   }
 
   @Test
+  void endOfABlockingCallIsProgressOfItsTask() throws Exception {
+    Scheduler scheduler = pool.createScheduler();
+    var advanced = new CompletableFuture<Boolean>();
+
+    scheduler.execute(
+        () ->
+            WorkerPool.runBlocking(
+                () -> {
+                  long token = scheduler.getProgressToken();
+                  WorkerPool.runBlocking(() -> {});
+                  advanced.complete(scheduler.getProgressToken() != token);
+                }));
+
+    assertThat(advanced.get(20, SECONDS)).isTrue();
+  }
+
+  @Test
   void spareWorkersRunNothingWithoutABlockingCall() throws Exception {
     var returned = new CompletableFuture<Boolean>();
     pool.createScheduler().execute(() -> WorkerPool.runBlocking(() -> returned.complete(true)));

@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.WorkerPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -104,7 +105,7 @@ final class ParallelReader implements AutoCloseable {
       startWorkers(Math.min(MAX_THREADS_PER_BATCH, unfinishedCount.get()) - 1);
       runRemainingReads();
       try {
-        completion.join();
+        WorkerPool.runBlocking(completion::join);
       } catch (CompletionException exception) {
         throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
       }

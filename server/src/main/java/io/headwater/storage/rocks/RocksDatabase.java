@@ -1,5 +1,6 @@
 package io.headwater.storage.rocks;
 
+import io.headwater.runtime.WorkerPool;
 import io.headwater.storage.BaseRecord;
 import io.headwater.storage.DamagedDataException;
 import io.headwater.storage.Engine.Snapshot;
@@ -193,7 +194,7 @@ final class RocksDatabase implements Snapshot {
     if (family == Family.RECORDS) {
       throw new MemoryView.UncachedRowException();
     }
-    return this.<byte @Nullable []>callDatabase(
+    return this.<byte @Nullable []>callInMemory(
         () -> {
           try {
             return readValue(family, memoryReadOptions, key);
@@ -234,7 +235,7 @@ final class RocksDatabase implements Snapshot {
   }
 
   Snapshot openSnapshot() {
-    return callDatabase(RocksSnapshot::new);
+    return callInMemory(RocksSnapshot::new);
   }
 
   /** Changes the limit on this database's descriptors. One thread calls this. */
@@ -385,6 +386,11 @@ final class RocksDatabase implements Snapshot {
 
   /** Runs {@code call} unless the database is closed, and translates its exception. */
   <T extends @Nullable Object> T callDatabase(NativeCall<T> call) {
+    return WorkerPool.<T>callBlocking(() -> callInMemory(call));
+  }
+
+  /** Like {@link #callDatabase}, for a {@code call} that needs no disk. */
+  private <T extends @Nullable Object> T callInMemory(NativeCall<T> call) {
     long stamp = closeLock.readLock();
     try {
       if (closed) {
