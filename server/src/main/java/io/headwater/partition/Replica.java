@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,16 +197,18 @@ public final class Replica implements ReadPipeline.Host {
 
   @Override
   public void submitWrites(List<? extends Operation> operations) {
-    scheduler.executeInBatch(() -> prefetcher.submitOperations(operations));
+    scheduler.executeInBatch(
+        () -> {
+          if (leadership == null) {
+            Operation.failOperations(operations, Failure.NOT_LEADER);
+          } else {
+            prefetcher.submitOperations(operations);
+          }
+        });
   }
 
   private void acceptWrites(List<? extends Operation> operations) {
-    Leadership current = leadership;
-    if (current == null) {
-      Operation.failOperations(operations, Failure.NOT_LEADER);
-    } else {
-      current.writes.submitOperations(operations);
-    }
+    Objects.requireNonNull(leadership).writes.submitOperations(operations);
   }
 
   /**
@@ -363,6 +366,7 @@ public final class Replica implements ReadPipeline.Host {
       queue.clearRecentRows();
       ended.leader.stopLeading();
       ended.writes.abortOperations();
+      prefetcher.abortOperations();
       ended.listener.onLeadershipLost();
     }
   }

@@ -1,5 +1,6 @@
 package io.headwater.partition.write;
 
+import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Operation;
 import io.headwater.record.Key;
 import io.headwater.record.SlotGroups;
@@ -69,6 +70,15 @@ public final class Prefetcher {
       var _ = prefetch.thenRun(this::scheduleResumption);
     }
     scheduleTimeout();
+  }
+
+  /** Fails the suspended operations, because the leadership has ended. */
+  public void abortOperations() {
+    List<Operation> operations =
+        suspendedOperations.stream().map(SuspendedOperation::operation).toList();
+    suspendedOperations = new ArrayList<>();
+    blockedGroups = SlotGroups.NONE;
+    Operation.failOperations(operations, Failure.NOT_LEADER);
   }
 
   /** An operation without keys, or with too many to visit, is ordered with all others. */
