@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * unknown, because that write may still take effect.
  */
 public final class ExpectedData {
+  /** The write has no effect. */
+  static final String DISK_FULL_ERROR = "ERR disk full";
+
   private final SiteClient source;
   private final Map<String, Optional<String>> acknowledged = new ConcurrentHashMap<>();
   private final Map<String, Optional<String>> indeterminate = new ConcurrentHashMap<>();
@@ -95,7 +98,11 @@ public final class ExpectedData {
   private Reply recordOutcome(String key, Optional<String> value, Reply reply) {
     switch (reply.outcome()) {
       case SUCCEEDED -> acknowledged.put(key, value);
-      case UNKNOWN -> indeterminate.put(key, value);
+      case UNKNOWN -> {
+        if (!reply.error().startsWith(DISK_FULL_ERROR)) {
+          indeterminate.put(key, value);
+        }
+      }
       case NOT_APPLIED -> {}
     }
     return reply;

@@ -36,6 +36,12 @@ public final class SiteClient implements AutoCloseable {
     return nodes;
   }
 
+  /** Returns the node that last led the partition of {@code key}. */
+  InetSocketAddress findLeader(String key) {
+    client.refreshSlots().join();
+    return client.selectLeader(key.getBytes(ISO_8859_1));
+  }
+
   /** Sends {@code command} to its key's leader, and retries while it provably had no effect. */
   public CompletableFuture<Reply> sendCommand(String... command) {
     var result = new CompletableFuture<Reply>();

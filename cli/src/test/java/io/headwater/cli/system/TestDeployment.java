@@ -99,6 +99,12 @@ public final class TestDeployment implements BeforeEachCallback, AfterEachCallba
 
   /** Runs {@code local up} on free ports, with further {@code options}. */
   public void start(int siteCount, int nodeCount, String... options) throws IOException {
+    runLocal(listStartArguments(siteCount, nodeCount, options).toArray(String[]::new));
+  }
+
+  /** Reserves ports, and returns the arguments that {@link #start} passes to {@code local}. */
+  Stream<String> listStartArguments(int siteCount, int nodeCount, String... options)
+      throws IOException {
     var arguments =
         Stream.of(
             "up",
@@ -106,7 +112,7 @@ public final class TestDeployment implements BeforeEachCallback, AfterEachCallba
             "--nodes=" + nodeCount,
             "--base-port=" + reservePorts(siteCount, nodeCount),
             "--set=node.memory=768MiB");
-    runLocal(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+    return Stream.concat(arguments, Stream.of(options));
   }
 
   /** Runs a {@code local} command on this deployment and asserts that it succeeds. */
