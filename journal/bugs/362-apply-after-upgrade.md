@@ -10,4 +10,8 @@
 - **Tests.** `PreUpgradeApplyTest` and `InterruptedFixtureTest`. With real processes of 0.1.0, a plain `apply` undid an `SADD` before the fix.
 - **Cost.** Incidents of 0.3.0 need `--epoch` too, because their data may have come from 0.2.0.
 - **During a rejoin.** A site that is upgraded from 0.1.0 during its rejoin, as in bug 74, lists the writes under the new epoch, so its migration counts that epoch as before the upgrade (`EarlierStateTest`).
-  A rule in `apply` was tried first. It also refused the writes of a later failover and return. A site that 0.2.0 to 0.4.0 has migrated in that state is not covered.
+  A rule in `apply` was tried first. It also refused the writes of a later failover and return.
+  That missed a site that 0.2.0 to 0.4.0 had migrated in that state. `apply` now judges each group by the epochs of its writes' own versions, and not by the epoch under which it is listed
+  (`PreUpgradeApplyTest.judgesAWriteByItsOwnEpochAndNotByThatOfItsIncident`, which failed before).
+- **With `--epoch` or `--key` (open).** A source of 0.2.0 that has answered a `DEL` of an absent key has the same store as one that never got it, so no check can tell them apart.
+  The warning used to follow the apply. It now precedes it, also without `--yes`, which costs one more scan of the selected writes. `PreUpgradeApplyTest.explicitApplyKeepsAnUnrecordedDelete` is the expected failure.

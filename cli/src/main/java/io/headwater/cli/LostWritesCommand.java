@@ -172,11 +172,14 @@ final class LostWritesCommand {
 
     @Override
     public Integer call() throws IOException {
+      PrintWriter errors = spec.commandLine().getErr();
       if (overwrite) {
-        PrintWriter errors = spec.commandLine().getErr();
-        errors.print(formatPreview(requestPreview()));
-        errors.flush();
+        JsonNode preview = requestPreview();
+        errors.print(formatPreview(preview) + formatPreUpgradeWarning(preview));
+      } else if (epoch != null || !keys.isEmpty()) {
+        errors.print(requestPreUpgradeWarning());
       }
+      errors.flush();
       JsonNode result =
           runOperation(
               "/v1/lost-writes/apply",
@@ -209,6 +212,28 @@ final class LostWritesCommand {
                 + " runs an earlier release, which cannot tell what --overwrite replaces; upgrade this site first",
             e);
       }
+    }
+
+    /** Release 0.4.0 has no preview, but can apply. */
+    private String requestPreUpgradeWarning() throws IOException {
+      try {
+        return formatPreUpgradeWarning(runOperation("/v1/lost-writes/preview", createSelection()));
+      } catch (AdminClient.RejectedException e) {
+        if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND && !String.valueOf(e.getMessage()).contains("earlier release")) {
+          throw e;
+        }
+        return "Warning: this site runs an earlier release, which cannot tell whether the selected keys were lost under a release before 0.4.0.\n";
+      }
+    }
+
+    private static String formatPreUpgradeWarning(JsonNode preview) {
+      long keyCount = preview.path("pre_upgrade_key_count").asLong();
+      return keyCount == 0
+          ? ""
+          : String.format(
+              Locale.ROOT,
+              "Selected keys that were lost under a release before 0.4.0, so that applying them can undo a FLUSHALL, a purged delete or a write that changed no byte: %,d.%n",
+              keyCount);
     }
 
     private static String formatPreview(JsonNode preview) {
@@ -244,6 +269,10 @@ final class LostWritesCommand {
                 Locale.ROOT,
                 "Further keys that it replaces, and that only an apply without --overwrite can prove unchanged: %,d.%n",
                 uncheckedCount));
+      }
+      if (preview.path("may_repeat_writes").asBoolean()) {
+        text.append(
+            "Another site may have applied some of these writes already. If the records of that are lost or unreachable, --overwrite repeats them.\n");
       }
       return text.toString();
     }

@@ -197,25 +197,30 @@ final class LostWriteRequests {
                   .filter(incident -> incident.checked)
                   .map(incident -> incident.epoch)
                   .collect(Collectors.toSet());
+          long upgradeEpoch = Math.max(incidents.upgradeEpoch, selection.upgradeEpoch());
           UnresolvedWriteTable.readGroups(
               context,
               selectIncidents(selection, incident -> isApplicable(incident, selection)),
               selection,
-              (view, groups) -> OverwritePreview.computePreview(view, groups, checkedEpochs),
+              (view, groups) -> OverwritePreview.computePreview(view, groups, checkedEpochs, upgradeEpoch),
               result::complete);
         });
+  }
+
+  SinkMessage.OverwriteLimit readOverwriteLimit() {
+    return new SinkMessage.OverwriteLimit(
+        context.getAppliedState().position(),
+        isSource() ? context.readSourceTime() : context.state().sink.lastMarkTime);
   }
 
   void applyWrites(
       long commandId,
       WriteSelection selection,
       boolean overwrite,
+      SinkMessage.@Nullable OverwriteLimit overwriteLimit,
       CompletableFuture<ApplyResult> result) {
     beginChange(result);
-    var start =
-        new SinkMessage.OverwriteLimit(
-            context.getAppliedState().position(),
-            isSource() ? context.readSourceTime() : context.state().sink.lastMarkTime);
+    SinkMessage.OverwriteLimit start = overwriteLimit != null ? overwriteLimit : readOverwriteLimit();
     submitRequest(
         result,
         () -> {

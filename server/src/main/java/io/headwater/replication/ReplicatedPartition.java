@@ -1,5 +1,6 @@
 package io.headwater.replication;
 
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.scheduling.ReplicaContext;
@@ -200,10 +201,15 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ApplyResult> applyLostWrites(
-      long commandId, WriteSelection selection, boolean overwrite) {
+      long commandId, WriteSelection selection, boolean overwrite, @Nullable OverwriteLimit overwriteLimit) {
     return submitRequest(
         (leading, result) ->
-            leading.getLostWrites().applyWrites(commandId, selection, overwrite, result));
+            leading.getLostWrites().applyWrites(commandId, selection, overwrite, overwriteLimit, result));
+  }
+
+  @Override
+  public CompletableFuture<OverwriteLimit> readOverwriteLimit() {
+    return submitRequest((leading, result) -> result.complete(leading.getLostWrites().readOverwriteLimit()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.headwater.replication;
 
+import org.jspecify.annotations.Nullable;
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -88,9 +90,21 @@ public interface ReplicationControl {
    * Repeats each selected group of lost writes at the current source as one new write, and forgets
    * those that were applied. A group with a key that has changed since is applied only if {@code
    * overwrite} is set. The result includes what earlier leaders have done for {@code commandId}.
+   *
+   * @param overwriteLimit the result of {@link #readOverwriteLimit} at the start of the command, or
+   *     null for the current one
    */
   CompletableFuture<ApplyResult> applyLostWrites(
-      long commandId, WriteSelection selection, boolean overwrite);
+      long commandId, WriteSelection selection, boolean overwrite, @Nullable OverwriteLimit overwriteLimit);
+
+  /** Runs a command that starts with this call. */
+  default CompletableFuture<ApplyResult> applyLostWrites(
+      long commandId, WriteSelection selection, boolean overwrite) {
+    return applyLostWrites(commandId, selection, overwrite, /* overwriteLimit= */ null);
+  }
+
+  /** Returns a limit that precedes every write which the source acknowledges after the result. */
+  CompletableFuture<OverwriteLimit> readOverwriteLimit();
 
   /**
    * Fails during a rejoin, an apply or a discard, which make the partition refuse both commands.

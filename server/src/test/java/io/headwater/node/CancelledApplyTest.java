@@ -30,6 +30,26 @@ class CancelledApplyTest {
     assertThat(result.conflictCount()).isOne();
   }
 
+  /** The command first copies the rows of the repeated writes, which takes several round trips. */
+  @Test
+  void overwriteKeepsAWriteThatFollowsItsStartButPrecedesItsFirstPage() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "key=lost");
+    sites.writeKeys("a", "other=lost");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "key=earlier");
+    sites.healLinks("b");
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, false)).isEqualTo(new ApplyResult(1, 1, 0, 0));
+    sites.deployment.network.setLatency("a-1", "c-1", Duration.ofSeconds(1), Duration.ZERO);
+
+    var result = sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
+    sites.deployment.simulator.runFor(Duration.ofMillis(100));
+    sites.writeKeys("b", "key=later");
+
+    assertThat(sites.deployment.awaitResult(result)).isEqualTo(new ApplyResult(0, 1, 0, 0));
+    assertThat(sites.readKeys("b", "key")).containsExactly("later");
+  }
+
   @Test
   void discardIsRefusedUntilTheSentPageIsAnswered() {
     cancelApply(20);

@@ -1,5 +1,6 @@
 package io.headwater.node;
 
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static io.headwater.node.TakeoverScript.ABSENT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
@@ -120,6 +121,7 @@ class LostWriteOrderTest {
         sites.deployment.getOperations("b-1").getMembership().addSink("c", List.of(address)));
     sites.waitUntilStreaming("b");
 
+    assertThat(mayRepeatWrites(sites, "c")).isTrue();
     assertThat(overwriteAtSiteC(sites)).isEqualTo(new ApplyResult(1, 0, 0, 0));
     assertThat(sites.readKeys("b", "coins")).containsExactly("30");
   }
@@ -145,6 +147,48 @@ class LostWriteOrderTest {
 
     assertThatThrownBy(() -> overwriteAtSiteC(fourSites)).hasMessageContaining("b does not answer");
     assertThat(fourSites.readKeys("d", "coins")).containsExactly("30");
+  }
+
+  @Test
+  void overwriteAwaitsTheEarlierSourceIfTheSiteThatHasAppliedTheWriteIsEmptied() {
+    TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(List.of("coins"));
+    fourSites.deployment.wipeNode("a-1");
+    fourSites.runForSeconds(30);
+    fourSites.cutSites("b");
+
+    assertThatThrownBy(() -> overwriteAtSiteC(fourSites)).hasMessageContaining("b does not answer");
+    assertThat(fourSites.readKeys("d", "coins")).containsExactly("30");
+  }
+
+  @Test
+  void overwriteRepeatsNoWriteIfBothSitesWithItsRowAreRemoved() {
+    TakeoverScript fourSites = applyBeforeSwitchoverToSiteD(List.of("coins"));
+    fourSites.removeSink("d", "a");
+    fourSites.removeSink("d", "b");
+    fourSites.runForSeconds(5);
+    assertThat(mayRepeatWrites(fourSites, "c")).isTrue();
+
+    var _ = overwriteAtSiteC(fourSites);
+
+    List<String> values = fourSites.readKeys("d", "coins");
+    assertStillFails(791, "100", () -> assertThat(values).containsExactly("30"));
+  }
+
+  @Test
+  void previewWarnsOfARepetitionOnlyAfterAnotherChangeOfSource() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "coins=100");
+    sites.deployment.awaitResult(sites.deployment.getOperations("b-1").promoteSite(false, 0));
+    sites.healLinks("b");
+    assertThat(mayRepeatWrites(sites, "a")).isFalse();
+
+    switchSource("c");
+
+    assertThat(mayRepeatWrites(sites, "a")).isTrue();
+  }
+
+  private static boolean mayRepeatWrites(TakeoverScript script, String site) {
+    return script.deployment.awaitResult(script.getLostWrites(site).previewOverwrite(DEFAULT)).mayRepeatWrites();
   }
 
   /**

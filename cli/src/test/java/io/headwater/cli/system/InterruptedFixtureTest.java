@@ -74,6 +74,8 @@ class InterruptedFixtureTest {
     CommandResult refusal = deployment.runAdmin(SITE_C, "lost-writes", "apply", "--yes");
     assertThat(refusal.exitCode()).isOne();
     assertThat(refusal.output()).contains("Applied: 0.", "lost under a release before 0.4.0");
+    assertThat(deployment.runAdmin(SITE_C, "lost-writes", "apply", "--epoch=1").errors())
+        .contains("applying them can undo a FLUSHALL");
     assertThat(listLostKeys(SITE_C)).isEqualTo(listedKeys);
 
     deployment.runAdmin(SITE_C, "lost-writes", "apply", "--yes", "--epoch=1");

@@ -1,5 +1,6 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.EpochRecord;
@@ -44,7 +45,9 @@ public final class LostWriteOperations {
   /** {@code startEpoch} is the site's promise at the start of the command. */
   record CheckRequest(long startEpoch, WriteSelection selection) {}
 
-  record ApplyRequest(long commandId, CheckRequest scope, boolean overwrite) {}
+  /** {@code overwriteLimits} are by partition; null without {@code overwrite}, and from 0.4.0. */
+  record ApplyRequest(
+      long commandId, CheckRequest scope, boolean overwrite, @Nullable List<OverwriteLimit> overwriteLimits) {}
 
   record DiscardRequest(long commandId, CheckRequest scope) {}
 
@@ -54,6 +57,8 @@ public final class LostWriteOperations {
       new Procedure<>("check_lost_write_change", CheckRequest.class, Boolean.class);
   private static final Procedure<Boolean, Long> FIND_LAST_INCIDENT =
       new Procedure<>("find_last_incident", Boolean.class, Long.class);
+  private static final Procedure<Boolean, OverwriteLimit> READ_OVERWRITE_LIMIT =
+      new Procedure<>("read_overwrite_limit", Boolean.class, OverwriteLimit.class);
   private static final Procedure<WriteSelection, OverwritePreview> PREVIEW =
       new Procedure<>("preview_overwrite", WriteSelection.class, OverwritePreview.class);
   private static final Procedure<ApplyRequest, ApplyResult> APPLY =
@@ -102,6 +107,8 @@ public final class LostWriteOperations {
     server.registerProcedure(
         FIND_LAST_INCIDENT, (partition, _) -> controls.apply(partition).findLastIncidentEpoch());
     server.registerProcedure(
+        READ_OVERWRITE_LIMIT, (partition, _) -> controls.apply(partition).readOverwriteLimit());
+    server.registerProcedure(
         PREVIEW, (partition, selection) -> controls.apply(partition).previewOverwrite(selection));
     server.registerProcedure(
         APPLY,
@@ -111,7 +118,8 @@ public final class LostWriteOperations {
                 .applyLostWrites(
                     request.commandId,
                     requireSameSource(request.scope, documents.get()),
-                    request.overwrite));
+                    request.overwrite,
+                    request.overwriteLimits == null ? null : request.overwriteLimits.get(partition)));
     server.registerProcedure(
         DISCARD,
         (partition, request) ->
@@ -168,17 +176,34 @@ public final class LostWriteOperations {
         APPLY,
         selection,
         (commandId, scope) ->
-            selectIncident(selection.withUpgradeEpoch(findUpgradeEpoch()), overwrite)
+            readOverwriteLimits(overwrite)
                 .thenCompose(
-                    selected ->
-                        overwrite
-                            ? repeatedWrites.copyRows(selected).thenApply(_ -> selected)
-                            : CompletableFuture.completedFuture(selected))
-                .thenApply(
-                    selected ->
-                        new ApplyRequest(
-                            commandId, new CheckRequest(scope.startEpoch, selected), overwrite)),
+                    limits ->
+                        prepareApply(selection, overwrite)
+                            .thenApply(
+                                selected ->
+                                    new ApplyRequest(
+                                        commandId, new CheckRequest(scope.startEpoch, selected), overwrite, limits))),
         ApplyResult::addResult);
+  }
+
+  /**
+   * Every later step can take seconds, and a new leader repeats its request, so the limits are read
+   * first and once.
+   */
+  private CompletableFuture<@Nullable List<OverwriteLimit>> readOverwriteLimits(boolean overwrite) {
+    return overwrite
+        ? calls.awaitLeaders(READ_OVERWRITE_LIMIT, true, getPartitions()).thenApply(LostWriteOperations::requireUpgraded)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<WriteSelection> prepareApply(WriteSelection selection, boolean overwrite) {
+    return selectIncident(selection.withUpgradeEpoch(findUpgradeEpoch()), overwrite)
+        .thenCompose(
+            selected ->
+                overwrite
+                    ? repeatedWrites.copyRows(selected).thenApply(_ -> selected)
+                    : CompletableFuture.completedFuture(selected));
   }
 
   /** A site that was upgraded in a cut learns only from its source how old the takeover is. */
@@ -193,13 +218,18 @@ public final class LostWriteOperations {
   public CompletableFuture<OverwritePreview> previewOverwrite(WriteSelection selection) {
     return context.runOperation(
         () ->
-            selectIncident(selection, /* overwrite= */ true)
-                .thenCompose(selected -> calls.awaitLeaders(PREVIEW, selected, getPartitions()))
-                .thenApply(
-                    results ->
-                        requireUpgraded(results).stream()
-                            .reduce(OverwritePreview::addPreview)
-                            .orElseThrow()));
+            selectIncident(selection.withUpgradeEpoch(findUpgradeEpoch()), /* overwrite= */ true)
+                .thenCompose(
+                    selected ->
+                        calls
+                            .awaitLeaders(PREVIEW, selected, getPartitions())
+                            .thenCombine(
+                                repeatedWrites.mayLackRows(selected),
+                                (results, mayLackRows) ->
+                                    requireUpgraded(results).stream()
+                                        .reduce(OverwritePreview::addPreview)
+                                        .orElseThrow()
+                                        .withMayRepeatWrites(mayLackRows))));
   }
 
   /** A partition that has not diverged in the site's last incident knows only an earlier one. */

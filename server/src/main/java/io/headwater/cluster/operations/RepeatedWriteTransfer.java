@@ -1,5 +1,6 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.cluster.model.SiteMember;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
 import io.headwater.cluster.model.EpochRecord;
@@ -38,6 +39,8 @@ final class RepeatedWriteTransfer {
       new Procedure<>("read_repeated_writes", ReadRequest.class, Page.class);
   private static final Procedure<AddRequest, Boolean> ADD_PAGE =
       new Procedure<>("add_repeated_writes", AddRequest.class, Boolean.class);
+  private static final Procedure<Boolean, Boolean> HAS_ORPHANED_EPOCH =
+      new Procedure<>("has_orphaned_epoch", Boolean.class, Boolean.class);
 
   /** Covers an election at the other site. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -53,6 +56,7 @@ final class RepeatedWriteTransfer {
     context
         .remoteCalls()
         .registerProcedure(ADD_PAGE, request -> callLeader(ADD_PAGE, request, request.partition));
+    context.remoteCalls().registerProcedure(HAS_ORPHANED_EPOCH, _ -> CompletableFuture.completedFuture(hasOrphanedEpoch()));
   }
 
   static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
@@ -69,38 +73,88 @@ final class RepeatedWriteTransfer {
     SiteMetadata document = context.getDocument();
     String source = document.sourceSite();
     List<String> laterSources =
-        document.epochs().listActiveEpochs().stream()
-            .filter(record -> followsIncident(document, record, selection))
-            .map(EpochRecord::sourceSite)
-            .toList();
+        listLaterEpochs(document, selection).stream().map(EpochRecord::sourceSite).toList();
     if (laterSources.isEmpty() || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5) {
       return CompletableFuture.allOf();
     }
-    boolean formerSourceRemoved =
-        document.epochs().listActiveEpochs().stream()
-            .map(EpochRecord::sourceSite)
-            .anyMatch(
-                site ->
-                    !site.equals(context.getSiteName())
-                        && !document.listRemoteSites().contains(site));
     var transfer = new Transfer(source, new TreeSet<>());
     return CompletableFuture.allOf(
             Stream.concat(Stream.of(context.getSiteName()), document.listRemoteSites().stream())
                 .filter(site -> !site.equals(source))
                 .map(site -> copySite(transfer, site))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> requireAnswers(transfer.silentSites, laterSources, formerSourceRemoved));
+        .thenCompose(
+            _ ->
+                transfer.silentSites.equals(Set.of(laterSources.getFirst()))
+                    ? hasLostFormerSource(document, laterSources.getFirst())
+                    : CompletableFuture.completedFuture(true))
+        .thenAccept(
+            needsAllSources -> {
+              if (needsAllSources) {
+                requireAnswers(transfer.silentSites, laterSources);
+              }
+            });
   }
 
   /**
-   * The first of {@code laterSources} never held the lost writes. So another site has run each
-   * apply there, and its rows stand in for those of that source, unless it is removed.
+   * The first source after the incident, {@code firstSource}, never held the lost writes. So another
+   * site has run each apply there, and its rows stand in for those of that source. Returns whether
+   * such a site is removed or emptied.
    */
-  private static void requireAnswers(
-      Set<String> silentSites, List<String> laterSources, boolean formerSourceRemoved) {
-    if (!formerSourceRemoved && silentSites.equals(Set.of(laterSources.getFirst()))) {
-      return;
+  private CompletableFuture<Boolean> hasLostFormerSource(SiteMetadata document, String firstSource) {
+    return document.epochs().listActiveEpochs().stream()
+        .map(EpochRecord::sourceSite)
+        .distinct()
+        .filter(site -> !site.equals(firstSource) && !site.equals(context.getSiteName()))
+        .map(
+            site ->
+                document.listRemoteSites().contains(site)
+                    ? mayHaveLostDisks(site)
+                    : CompletableFuture.completedFuture(true))
+        .reduce(CompletableFuture.completedFuture(false), (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+  }
+
+  /** Only a former source itself knows that it had other disks in one of its epochs. */
+  private CompletableFuture<Boolean> mayHaveLostDisks(String site) {
+    return site.equals(context.getSiteName())
+        ? CompletableFuture.completedFuture(hasOrphanedEpoch())
+        : context.remoteCalls().callSite(site, HAS_ORPHANED_EPOCH, true).thenApply(reply -> reply.orElse(true));
+  }
+
+  private boolean hasOrphanedEpoch() {
+    return context.getDocument().epochs().listActiveEpochs().stream().anyMatch(EpochRecord::orphaned);
+  }
+
+  /**
+   * Returns whether another site may have applied writes of {@code selection} without a row that
+   * {@link #copyRows} finds. Only one source that has had this site as its sink ever since is sure to
+   * have them all: an earlier one may be gone, or have lost its disks.
+   */
+  CompletableFuture<Boolean> mayLackRows(WriteSelection selection) {
+    SiteMetadata document = context.getDocument();
+    List<EpochRecord> laterEpochs = listLaterEpochs(document, selection);
+    if (document.sites().size() < 2 || laterEpochs.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
     }
+    SiteMember local = document.membership().findSite(context.getSiteName());
+    boolean unproven =
+        laterEpochs.stream().map(EpochRecord::sourceSite).distinct().count() > 1
+            || local == null
+            || local.changeRevision().epoch() >= laterEpochs.getFirst().epoch()
+            || document.clusterVersion() < ClusterVersionRange.RELEASE_0_5;
+    // A second epoch of one source is a raise, or a restore on new disks.
+    return unproven || laterEpochs.size() == 1
+        ? CompletableFuture.completedFuture(unproven)
+        : mayHaveLostDisks(laterEpochs.getFirst().sourceSite());
+  }
+
+  private static List<EpochRecord> listLaterEpochs(SiteMetadata document, WriteSelection selection) {
+    return document.epochs().listActiveEpochs().stream()
+        .filter(record -> followsIncident(document, record, selection))
+        .toList();
+  }
+
+  private static void requireAnswers(Set<String> silentSites, List<String> laterSources) {
     for (String site : silentSites) {
       if (laterSources.contains(site)) {
         throw new OperationException(

@@ -1,5 +1,6 @@
 package io.headwater.replication.lostwrites;
 
+import io.headwater.record.Epochs;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
 import io.headwater.partition.repair.Quarantine;
@@ -60,7 +61,7 @@ public final class LostWriteRestore {
   private final CompletableFuture<ApplyResult> result;
   private final Deque<Groups> remainingGroups = new ArrayDeque<>();
   private final boolean wholeIncidents;
-  private final long preUpgradeRefusedCount;
+  private final long minEpoch;
   private @Nullable Session session;
 
   /** The unanswered page of the first of {@link #remainingGroups}. */
@@ -73,6 +74,7 @@ public final class LostWriteRestore {
   private long lastLiveNanos;
   private long conflictCount;
   private long refusedCount;
+  private long preUpgradeRefusedCount;
 
   /**
    * {@code selected} is the result of {@code selection}. A page can arrive after the command has
@@ -99,16 +101,9 @@ public final class LostWriteRestore {
             : null;
     this.result = result;
     lastLiveNanos = context.getNanoTime();
-    Incidents incidents = context.state().incidents;
-    for (Groups groups : selected) {
-      // Releases before 0.4.0 did not record every write that the conflict check needs.
-      if (groups.epoch() < incidents.upgradeEpoch && !overwrite && !selection.isExplicit()) {
-        refusedCount += incidents.getOrCreateIncident(groups.kind(), groups.epoch()).writeCount;
-      } else {
-        remainingGroups.add(groups);
-      }
-    }
-    preUpgradeRefusedCount = refusedCount;
+    // Releases before 0.4.0 did not record every write that the conflict check needs.
+    minEpoch = overwrite || selection.isExplicit() ? Epochs.NONE : context.state().incidents.upgradeEpoch;
+    remainingGroups.addAll(selected);
   }
 
   /** Returns whether the restore waits for {@link #attachSession}. */
@@ -254,7 +249,8 @@ public final class LostWriteRestore {
         .state()
         .incidents
         .subtractWrites(
-            commandId, UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size(), 0);
+            commandId, UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size(), 0,
+            group.stream().anyMatch(row -> row.precedesEpoch(context.state().incidents.upgradeEpoch)));
     SentGroups.removeGroup(context, group);
   }
 
@@ -262,7 +258,7 @@ public final class LostWriteRestore {
     Groups groups = remainingGroups.peek();
     if (groups != null && !result.isDone()) {
       current.memory.readPage(
-          view -> new RestorePage(view, groups),
+          view -> new RestorePage(view, groups, minEpoch),
           RestorePage::countBytes,
           page -> sendPage(current, groups, page));
       return;
@@ -282,9 +278,11 @@ public final class LostWriteRestore {
 
   private void finishPage(RestorePage page) {
     Groups groups = remainingGroups.remove();
+    preUpgradeRefusedCount += page.preUpgradeRefusedCount;
     if (page.lastRow != null) {
       remainingGroups.addFirst(groups.withRange(groups.range().skipThrough(page.lastRow.rowKey())));
-    } else if (wholeIncidents) {
+    } else if (wholeIncidents && preUpgradeRefusedCount == 0) {
+      // The source then releases the tombstones, which an explicit selection would still need.
       context.state().incidents.getOrCreateIncident(groups.kind(), groups.epoch()).checked = true;
     }
     refusedCount += page.refusedCount;

@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  *     version, or a delete whose tombstone this site has purged.
  * @param collectionCount the part of {@code keyCount} that holds a collection now
  * @param largestKeys at most {@link #MAX_LISTED_KEYS}, collections first, by descending size
+ * @param preUpgradeKeyCount the selected keys for which an apply without an overwrite cannot see all
+ *     changes either; see {@link ApplyResult#preUpgradeCount}
+ * @param mayRepeatWrites whether another site may have applied some of these writes, and the record
+ *     of that may be unavailable
  */
 public record OverwritePreview(
-    long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys) {
+    long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys, long preUpgradeKeyCount, boolean mayRepeatWrites) {
   public static final int MAX_LISTED_KEYS = 20;
 
   private static final int MAX_KEY_CHARACTERS = 256;
@@ -37,6 +41,12 @@ public record OverwritePreview(
               Replacement::current,
               Comparator.comparing(Value::isCollection).thenComparingLong(Value::size).reversed())
           .thenComparing(Replacement::key);
+
+  private static final OverwritePreview PRE_UPGRADE = new OverwritePreview(0, 0, 0, List.of(), 1, false);
+
+  public OverwritePreview(long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys) {
+    this(keyCount, uncheckedKeyCount, collectionCount, largestKeys, 0, false);
+  }
 
   /**
    * One changed key.
@@ -76,7 +86,7 @@ public record OverwritePreview(
 
   /** An apply has covered the incidents of {@code checkedEpochs}, so it has kept all their rows. */
   public static OverwritePreview computePreview(
-      PartitionView view, List<Groups> selected, Set<Long> checkedEpochs) {
+      PartitionView view, List<Groups> selected, Set<Long> checkedEpochs, long upgradeEpoch) {
     OverwritePreview[] total = {EMPTY};
     for (Groups groups : selected) {
       boolean checked = checkedEpochs.contains(groups.epoch());
@@ -84,6 +94,9 @@ public record OverwritePreview(
           view,
           row -> {
             total[0] = total[0].addPreview(previewWrite(view, row.content(), checked));
+            if (row.precedesEpoch(upgradeEpoch)) {
+              total[0] = total[0].addPreview(PRE_UPGRADE);
+            }
             return true;
           });
     }
@@ -100,7 +113,13 @@ public record OverwritePreview(
             : Stream.concat(largestKeys.stream(), other.largestKeys.stream())
                 .sorted(ORDER)
                 .limit(MAX_LISTED_KEYS)
-                .toList());
+                .toList(),
+        preUpgradeKeyCount + other.preUpgradeKeyCount,
+        mayRepeatWrites || other.mayRepeatWrites);
+  }
+
+  public OverwritePreview withMayRepeatWrites(boolean value) {
+    return new OverwritePreview(keyCount, uncheckedKeyCount, collectionCount, largestKeys, preUpgradeKeyCount, value && keyCount + uncheckedKeyCount > 0);
   }
 
   private static OverwritePreview previewWrite(PartitionView view, Content write, boolean checked) {

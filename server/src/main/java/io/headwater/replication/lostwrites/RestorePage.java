@@ -23,19 +23,25 @@ final class RestorePage {
   /** The uncertain keys, and those of the groups that no single write can repeat. */
   long refusedCount;
 
+  /** The part of {@link #refusedCount} in groups with a write before {@code minEpoch}. */
+  long preUpgradeRefusedCount;
+
   /** Null if no row was left to read. */
   @Nullable Row lastRow;
 
   private final PartitionView view;
   private final boolean incomplete;
+  private final long minEpoch;
+  private boolean groupPrecedesUpgrade;
   private final List<Row> openGroup = new ArrayList<>();
   private long groupRowCount;
   private long groupBytes;
   private long pageRowCount;
   private long pageBytes;
 
-  /** Reads the first page of {@code source}. */
-  RestorePage(PartitionView view, Groups source) {
+  /** Reads the first page of {@code source}, and refuses the writes before {@code minEpoch}. */
+  RestorePage(PartitionView view, Groups source, long minEpoch) {
+    this.minEpoch = minEpoch;
     this.view = view;
     incomplete = source.grouping() == Incident.Grouping.INCOMPLETE_SLOTS;
     source.scanRows(view, this::addRow);
@@ -64,6 +70,7 @@ final class RestorePage {
       return true;
     }
     groupRowCount++;
+    groupPrecedesUpgrade |= row.precedesEpoch(minEpoch);
     groupBytes += row.content().getByteCount();
     if (groupRowCount <= KeyValueService.MAX_OPERATION_KEYS
         && groupBytes <= KeyValueService.MAX_OPERATION_BYTES
@@ -79,8 +86,9 @@ final class RestorePage {
   }
 
   private void closeGroup() {
-    if (openGroup.size() < groupRowCount) {
+    if (groupPrecedesUpgrade || openGroup.size() < groupRowCount) {
       refusedCount += groupRowCount;
+      preUpgradeRefusedCount += groupPrecedesUpgrade ? groupRowCount : 0;
     } else if (groupRowCount > 0) {
       openGroup.sort(Comparator.comparing(row -> row.content().version()));
       groups.add(
@@ -93,5 +101,6 @@ final class RestorePage {
     openGroup.clear();
     groupRowCount = 0;
     groupBytes = 0;
+    groupPrecedesUpgrade = false;
   }
 }

@@ -73,6 +73,11 @@ public final class UnresolvedWriteTable {
 
   /** A stored row, and the prefix that it shares with the other rows of its group. */
   public record Row(byte[] rowKey, byte[] groupPrefix, long epoch, Content content) {
+    /** The incident's {@code epoch} can be later than that in which the write was made. */
+    boolean precedesEpoch(long otherEpoch) {
+      return Math.min(epoch, content.version.epoch()) < otherEpoch;
+    }
+
     Row withRecord(byte @Nullable [] record) {
       return new Row(
           rowKey,

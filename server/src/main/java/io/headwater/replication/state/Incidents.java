@@ -94,6 +94,17 @@ public final class Incidents {
       long epoch,
       long writeCount,
       long unknownOutcomeCount) {
+    subtractWrites(commandId, kind, epoch, writeCount, unknownOutcomeCount, epoch < upgradeEpoch);
+  }
+
+  /** {@code preUpgrade} tells whether the writes were made before {@link #upgradeEpoch}. */
+  public void subtractWrites(
+      long commandId,
+      UnresolvedWrite.Kind kind,
+      long epoch,
+      long writeCount,
+      long unknownOutcomeCount,
+      boolean preUpgrade) {
     getOrCreateIncident(kind, epoch).writeCount -= writeCount;
     removeEmptyIncidents();
     CommandCounts counts = getCommandCounts(commandId);
@@ -104,7 +115,7 @@ public final class Incidents {
             counts.lostWriteCount() + lostWriteCount,
             counts.conflictCount() + (kind == UnresolvedWrite.Kind.CONFLICT ? writeCount : 0),
             counts.unknownOutcomeCount() + unknownOutcomeCount,
-            counts.preUpgradeCount() + (epoch < upgradeEpoch ? lostWriteCount : 0));
+            counts.preUpgradeCount() + (preUpgrade ? lostWriteCount : 0));
   }
 
   /** Returns what {@code commandId} has removed, at this leader and at earlier ones. */
