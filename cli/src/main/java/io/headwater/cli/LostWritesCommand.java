@@ -219,7 +219,8 @@ final class LostWritesCommand {
       try {
         return formatPreUpgradeWarning(runOperation("/v1/lost-writes/preview", createSelection()));
       } catch (AdminClient.RejectedException e) {
-        if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND && !String.valueOf(e.getMessage()).contains("earlier release")) {
+        if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND
+            && !String.valueOf(e.getMessage()).contains("earlier release")) {
           throw e;
         }
         return "Warning: this site runs an earlier release, which cannot tell whether the selected keys were lost under a release before 0.4.0.\n";

@@ -202,7 +202,8 @@ final class LostWriteRequests {
               context,
               selectIncidents(selection, incident -> isApplicable(incident, selection)),
               selection,
-              (view, groups) -> OverwritePreview.computePreview(view, groups, checkedEpochs, upgradeEpoch),
+              (view, groups) ->
+                  OverwritePreview.computePreview(view, groups, checkedEpochs, upgradeEpoch),
               result::complete);
         });
   }
@@ -220,7 +221,8 @@ final class LostWriteRequests {
       SinkMessage.@Nullable OverwriteLimit overwriteLimit,
       CompletableFuture<ApplyResult> result) {
     beginChange(result);
-    SinkMessage.OverwriteLimit start = overwriteLimit != null ? overwriteLimit : readOverwriteLimit();
+    SinkMessage.OverwriteLimit start =
+        overwriteLimit != null ? overwriteLimit : readOverwriteLimit();
     submitRequest(
         result,
         () -> {

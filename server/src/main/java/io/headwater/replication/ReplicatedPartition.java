@@ -1,6 +1,5 @@
 package io.headwater.replication;
 
-import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.link.Packet;
 import io.headwater.partition.Replica;
 import io.headwater.partition.scheduling.ReplicaContext;
@@ -15,6 +14,7 @@ import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.lostwrites.RepeatedWrites;
 import io.headwater.replication.migration.ReplicationStateReader;
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.replication.state.ReplicationContext;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
@@ -201,15 +201,21 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<ApplyResult> applyLostWrites(
-      long commandId, WriteSelection selection, boolean overwrite, @Nullable OverwriteLimit overwriteLimit) {
+      long commandId,
+      WriteSelection selection,
+      boolean overwrite,
+      @Nullable OverwriteLimit overwriteLimit) {
     return submitRequest(
         (leading, result) ->
-            leading.getLostWrites().applyWrites(commandId, selection, overwrite, overwriteLimit, result));
+            leading
+                .getLostWrites()
+                .applyWrites(commandId, selection, overwrite, overwriteLimit, result));
   }
 
   @Override
   public CompletableFuture<OverwriteLimit> readOverwriteLimit() {
-    return submitRequest((leading, result) -> result.complete(leading.getLostWrites().readOverwriteLimit()));
+    return submitRequest(
+        (leading, result) -> result.complete(leading.getLostWrites().readOverwriteLimit()));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.headwater.replication;
 
-import org.jspecify.annotations.Nullable;
-import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.replication.backup.BackupSnapshot;
 import io.headwater.replication.backup.RestoreStep;
 import io.headwater.replication.fullsync.FullsyncResult;
@@ -10,6 +8,7 @@ import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.lostwrites.RepeatedWrites;
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.replication.state.ReplicationStatus;
 import io.headwater.replication.state.TakeoverStatus;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -21,6 +20,7 @@ import io.headwater.replication.takeover.PromotionRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operator requests to one partition. Methods are thread-safe. A future fails with {@link
@@ -95,7 +95,10 @@ public interface ReplicationControl {
    *     null for the current one
    */
   CompletableFuture<ApplyResult> applyLostWrites(
-      long commandId, WriteSelection selection, boolean overwrite, @Nullable OverwriteLimit overwriteLimit);
+      long commandId,
+      WriteSelection selection,
+      boolean overwrite,
+      @Nullable OverwriteLimit overwriteLimit);
 
   /** Runs a command that starts with this call. */
   default CompletableFuture<ApplyResult> applyLostWrites(

@@ -101,7 +101,8 @@ final class StatusReporter {
             : LossWindows.describePromotion(
                 durable.history,
                 context.state().takeover.ownEpochs.getFirst(),
-                context.getDirective()::isMember));
+                context.getDirective()::isMember,
+                context.getClock().getWallTimeMillis()));
   }
 
   private ReplicationStatus.@Nullable Progress describeUpstream(ReplicationState durable) {

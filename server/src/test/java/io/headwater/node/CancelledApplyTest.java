@@ -39,10 +39,12 @@ class CancelledApplyTest {
     sites.promoteIsolatedSite("b");
     sites.writeKeys("b", "key=earlier");
     sites.healLinks("b");
-    assertThat(sites.applyWrites(WriteSelection.DEFAULT, false)).isEqualTo(new ApplyResult(1, 1, 0, 0));
+    assertThat(sites.applyWrites(WriteSelection.DEFAULT, false))
+        .isEqualTo(new ApplyResult(1, 1, 0, 0));
     sites.deployment.network.setLatency("a-1", "c-1", Duration.ofSeconds(1), Duration.ZERO);
 
-    var result = sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
+    var result =
+        sites.getLostWrites("a").applyWrites(WriteSelection.DEFAULT, /* overwrite= */ true);
     sites.deployment.simulator.runFor(Duration.ofMillis(100));
     sites.writeKeys("b", "key=later");
 

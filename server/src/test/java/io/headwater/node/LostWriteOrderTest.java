@@ -1,9 +1,9 @@
 package io.headwater.node;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static io.headwater.node.TakeoverScript.ABSENT;
 import static io.headwater.replication.state.UnresolvedWrite.Kind.LOST;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -188,7 +188,10 @@ class LostWriteOrderTest {
   }
 
   private static boolean mayRepeatWrites(TakeoverScript script, String site) {
-    return script.deployment.awaitResult(script.getLostWrites(site).previewOverwrite(DEFAULT)).mayRepeatWrites();
+    return script
+        .deployment
+        .awaitResult(script.getLostWrites(site).previewOverwrite(DEFAULT))
+        .mayRepeatWrites();
   }
 
   /**

@@ -1,16 +1,16 @@
 package io.headwater.node;
 
-import io.headwater.storage.PartitionStore;
-import io.headwater.storage.StoreBatch;
-import io.headwater.storage.Table;
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.WriteSelection;
+import io.headwater.storage.PartitionStore;
+import io.headwater.storage.StoreBatch;
+import io.headwater.storage.Table;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,12 @@ final class PreUpgradeApplyTest {
     var partition = sites.deployment.getCore("c-1").findPartition(0);
     WriteSelection selection = DEFAULT.withUpgradeEpoch(upgradeEpoch);
 
-    assertThat(sites.deployment.awaitResult(partition.previewOverwrite(selection)).preUpgradeKeyCount()).isOne();
+    assertThat(
+            sites
+                .deployment
+                .awaitResult(partition.previewOverwrite(selection))
+                .preUpgradeKeyCount())
+        .isOne();
     assertThat(sites.deployment.awaitResult(partition.applyLostWrites(1, selection, false)))
         .returns(0L, ApplyResult::appliedCount)
         .returns(1L, ApplyResult::preUpgradeRefusedCount);
@@ -65,7 +70,7 @@ final class PreUpgradeApplyTest {
     sites.writeKeys("a", "token=lost");
     sites.promoteIsolatedSite("b");
     assertThat(sites.runTransaction("b", "DEL token")).isEqualTo(":0");
- sites.runForSeconds(1);
+    sites.runForSeconds(1);
     PartitionStore store = sites.getReplica("b").getStore();
     StoreBatch batch = store.beginBatch();
     store.scanTable(

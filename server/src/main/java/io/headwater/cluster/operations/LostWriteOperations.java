@@ -1,6 +1,5 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.EpochRecord;
@@ -17,6 +16,7 @@ import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
+import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
 import java.util.Collection;
@@ -47,7 +47,10 @@ public final class LostWriteOperations {
 
   /** {@code overwriteLimits} are by partition; null without {@code overwrite}, and from 0.4.0. */
   record ApplyRequest(
-      long commandId, CheckRequest scope, boolean overwrite, @Nullable List<OverwriteLimit> overwriteLimits) {}
+      long commandId,
+      CheckRequest scope,
+      boolean overwrite,
+      @Nullable List<OverwriteLimit> overwriteLimits) {}
 
   record DiscardRequest(long commandId, CheckRequest scope) {}
 
@@ -119,7 +122,9 @@ public final class LostWriteOperations {
                     request.commandId,
                     requireSameSource(request.scope, documents.get()),
                     request.overwrite,
-                    request.overwriteLimits == null ? null : request.overwriteLimits.get(partition)));
+                    request.overwriteLimits == null
+                        ? null
+                        : request.overwriteLimits.get(partition)));
     server.registerProcedure(
         DISCARD,
         (partition, request) ->
@@ -183,7 +188,10 @@ public final class LostWriteOperations {
                             .thenApply(
                                 selected ->
                                     new ApplyRequest(
-                                        commandId, new CheckRequest(scope.startEpoch, selected), overwrite, limits))),
+                                        commandId,
+                                        new CheckRequest(scope.startEpoch, selected),
+                                        overwrite,
+                                        limits))),
         ApplyResult::addResult);
   }
 
@@ -193,11 +201,14 @@ public final class LostWriteOperations {
    */
   private CompletableFuture<@Nullable List<OverwriteLimit>> readOverwriteLimits(boolean overwrite) {
     return overwrite
-        ? calls.awaitLeaders(READ_OVERWRITE_LIMIT, true, getPartitions()).thenApply(LostWriteOperations::requireUpgraded)
+        ? calls
+            .awaitLeaders(READ_OVERWRITE_LIMIT, true, getPartitions())
+            .thenApply(LostWriteOperations::requireUpgraded)
         : CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<WriteSelection> prepareApply(WriteSelection selection, boolean overwrite) {
+  private CompletableFuture<WriteSelection> prepareApply(
+      WriteSelection selection, boolean overwrite) {
     return selectIncident(selection.withUpgradeEpoch(findUpgradeEpoch()), overwrite)
         .thenCompose(
             selected ->

@@ -1,10 +1,10 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.cluster.model.SiteMember;
 import static io.headwater.cluster.model.OperationException.Kind.UNAVAILABLE;
 
 import io.headwater.cluster.model.EpochRecord;
 import io.headwater.cluster.model.OperationException;
+import io.headwater.cluster.model.SiteMember;
 import io.headwater.cluster.model.SiteMetadata;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
@@ -56,7 +56,10 @@ final class RepeatedWriteTransfer {
     context
         .remoteCalls()
         .registerProcedure(ADD_PAGE, request -> callLeader(ADD_PAGE, request, request.partition));
-    context.remoteCalls().registerProcedure(HAS_ORPHANED_EPOCH, _ -> CompletableFuture.completedFuture(hasOrphanedEpoch()));
+    context
+        .remoteCalls()
+        .registerProcedure(
+            HAS_ORPHANED_EPOCH, _ -> CompletableFuture.completedFuture(hasOrphanedEpoch()));
   }
 
   static void registerHandlers(CallServer server, IntFunction<ReplicationControl> controls) {
@@ -97,11 +100,12 @@ final class RepeatedWriteTransfer {
   }
 
   /**
-   * The first source after the incident, {@code firstSource}, never held the lost writes. So another
-   * site has run each apply there, and its rows stand in for those of that source. Returns whether
-   * such a site is removed or emptied.
+   * The first source after the incident, {@code firstSource}, never held the lost writes. So
+   * another site has run each apply there, and its rows stand in for those of that source. Returns
+   * whether such a site is removed or emptied.
    */
-  private CompletableFuture<Boolean> hasLostFormerSource(SiteMetadata document, String firstSource) {
+  private CompletableFuture<Boolean> hasLostFormerSource(
+      SiteMetadata document, String firstSource) {
     return document.epochs().listActiveEpochs().stream()
         .map(EpochRecord::sourceSite)
         .distinct()
@@ -111,24 +115,30 @@ final class RepeatedWriteTransfer {
                 document.listRemoteSites().contains(site)
                     ? mayHaveLostDisks(site)
                     : CompletableFuture.completedFuture(true))
-        .reduce(CompletableFuture.completedFuture(false), (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+        .reduce(
+            CompletableFuture.completedFuture(false),
+            (first, second) -> first.thenCombine(second, Boolean::logicalOr));
   }
 
   /** Only a former source itself knows that it had other disks in one of its epochs. */
   private CompletableFuture<Boolean> mayHaveLostDisks(String site) {
     return site.equals(context.getSiteName())
         ? CompletableFuture.completedFuture(hasOrphanedEpoch())
-        : context.remoteCalls().callSite(site, HAS_ORPHANED_EPOCH, true).thenApply(reply -> reply.orElse(true));
+        : context
+            .remoteCalls()
+            .callSite(site, HAS_ORPHANED_EPOCH, true)
+            .thenApply(reply -> reply.orElse(true));
   }
 
   private boolean hasOrphanedEpoch() {
-    return context.getDocument().epochs().listActiveEpochs().stream().anyMatch(EpochRecord::orphaned);
+    return context.getDocument().epochs().listActiveEpochs().stream()
+        .anyMatch(EpochRecord::orphaned);
   }
 
   /**
    * Returns whether another site may have applied writes of {@code selection} without a row that
-   * {@link #copyRows} finds. Only one source that has had this site as its sink ever since is sure to
-   * have them all: an earlier one may be gone, or have lost its disks.
+   * {@link #copyRows} finds. Only one source that has had this site as its sink ever since is sure
+   * to have them all: an earlier one may be gone, or have lost its disks.
    */
   CompletableFuture<Boolean> mayLackRows(WriteSelection selection) {
     SiteMetadata document = context.getDocument();
@@ -148,7 +158,8 @@ final class RepeatedWriteTransfer {
         : mayHaveLostDisks(laterEpochs.getFirst().sourceSite());
   }
 
-  private static List<EpochRecord> listLaterEpochs(SiteMetadata document, WriteSelection selection) {
+  private static List<EpochRecord> listLaterEpochs(
+      SiteMetadata document, WriteSelection selection) {
     return document.epochs().listActiveEpochs().stream()
         .filter(record -> followsIncident(document, record, selection))
         .toList();

@@ -1,9 +1,9 @@
 package io.headwater.replication.lostwrites;
 
-import io.headwater.record.Epochs;
 import io.headwater.link.SiteLink;
 import io.headwater.link.Statement;
 import io.headwater.partition.repair.Quarantine;
+import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Groups;
 import io.headwater.replication.lostwrites.UnresolvedWriteTable.Row;
@@ -15,7 +15,6 @@ import io.headwater.replication.session.ReplyMemory;
 import io.headwater.replication.session.SessionScope;
 import io.headwater.replication.state.CommandCounts;
 import io.headwater.replication.state.Incident;
-import io.headwater.replication.state.Incidents;
 import io.headwater.replication.state.LeaderContext;
 import io.headwater.replication.state.RequestRefusedException;
 import io.headwater.replication.state.UnresolvedWrite;
@@ -102,7 +101,8 @@ public final class LostWriteRestore {
     this.result = result;
     lastLiveNanos = context.getNanoTime();
     // Releases before 0.4.0 did not record every write that the conflict check needs.
-    minEpoch = overwrite || selection.isExplicit() ? Epochs.NONE : context.state().incidents.upgradeEpoch;
+    minEpoch =
+        overwrite || selection.isExplicit() ? Epochs.NONE : context.state().incidents.upgradeEpoch;
     remainingGroups.addAll(selected);
   }
 
@@ -249,8 +249,13 @@ public final class LostWriteRestore {
         .state()
         .incidents
         .subtractWrites(
-            commandId, UnresolvedWrite.Kind.LOST, group.getFirst().epoch(), group.size(), 0,
-            group.stream().anyMatch(row -> row.precedesEpoch(context.state().incidents.upgradeEpoch)));
+            commandId,
+            UnresolvedWrite.Kind.LOST,
+            group.getFirst().epoch(),
+            group.size(),
+            0,
+            group.stream()
+                .anyMatch(row -> row.precedesEpoch(context.state().incidents.upgradeEpoch)));
     SentGroups.removeGroup(context, group);
   }
 

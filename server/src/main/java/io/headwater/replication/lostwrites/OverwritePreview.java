@@ -24,13 +24,18 @@ import org.jspecify.annotations.Nullable;
  *     version, or a delete whose tombstone this site has purged.
  * @param collectionCount the part of {@code keyCount} that holds a collection now
  * @param largestKeys at most {@link #MAX_LISTED_KEYS}, collections first, by descending size
- * @param preUpgradeKeyCount the selected keys for which an apply without an overwrite cannot see all
- *     changes either; see {@link ApplyResult#preUpgradeCount}
+ * @param preUpgradeKeyCount the selected keys for which an apply without an overwrite cannot see
+ *     all changes either; see {@link ApplyResult#preUpgradeCount}
  * @param mayRepeatWrites whether another site may have applied some of these writes, and the record
  *     of that may be unavailable
  */
 public record OverwritePreview(
-    long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys, long preUpgradeKeyCount, boolean mayRepeatWrites) {
+    long keyCount,
+    long uncheckedKeyCount,
+    long collectionCount,
+    List<Replacement> largestKeys,
+    long preUpgradeKeyCount,
+    boolean mayRepeatWrites) {
   public static final int MAX_LISTED_KEYS = 20;
 
   private static final int MAX_KEY_CHARACTERS = 256;
@@ -42,9 +47,11 @@ public record OverwritePreview(
               Comparator.comparing(Value::isCollection).thenComparingLong(Value::size).reversed())
           .thenComparing(Replacement::key);
 
-  private static final OverwritePreview PRE_UPGRADE = new OverwritePreview(0, 0, 0, List.of(), 1, false);
+  private static final OverwritePreview PRE_UPGRADE =
+      new OverwritePreview(0, 0, 0, List.of(), 1, false);
 
-  public OverwritePreview(long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys) {
+  public OverwritePreview(
+      long keyCount, long uncheckedKeyCount, long collectionCount, List<Replacement> largestKeys) {
     this(keyCount, uncheckedKeyCount, collectionCount, largestKeys, 0, false);
   }
 
@@ -119,7 +126,13 @@ public record OverwritePreview(
   }
 
   public OverwritePreview withMayRepeatWrites(boolean value) {
-    return new OverwritePreview(keyCount, uncheckedKeyCount, collectionCount, largestKeys, preUpgradeKeyCount, value && keyCount + uncheckedKeyCount > 0);
+    return new OverwritePreview(
+        keyCount,
+        uncheckedKeyCount,
+        collectionCount,
+        largestKeys,
+        preUpgradeKeyCount,
+        value && keyCount + uncheckedKeyCount > 0);
   }
 
   private static OverwritePreview previewWrite(PartitionView view, Content write, boolean checked) {

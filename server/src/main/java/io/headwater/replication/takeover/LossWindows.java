@@ -41,7 +41,7 @@ public final class LossWindows {
       long nowMillis) {
     History history = forkHistory(request, answers, choice, /* branchId= */ 0, nowMillis);
     return Objects.requireNonNull(
-        describePromotion(history, request.epoch(), request.members()::contains));
+        describePromotion(history, request.epoch(), request.members()::contains, nowMillis));
   }
 
   /** Returns the history in which the candidate of {@code request} continues {@code choice}. */
@@ -169,9 +169,11 @@ public final class LossWindows {
    * knows of no rival.
    *
    * @param takeoverEpoch the epoch of its fork
+   * @param nowMillis ends the open windows if a release before 0.4.0, which stored no such time,
+   *     has forked that epoch
    */
   public static @Nullable Promotion describePromotion(
-      History history, long takeoverEpoch, Predicate<String> isMember) {
+      History history, long takeoverEpoch, Predicate<String> isMember, long nowMillis) {
     History.Branch takeover = history.findFirstBranch(takeoverEpoch);
     Map<Long, EpochExtent> extents = EpochExtent.computeExtents(history);
     long promotionMillis =
@@ -188,7 +190,12 @@ public final class LossWindows {
             extent != null && extent.inAllLineages()
                 ? extent.completeThrough()
                 : SourceTime.UNKNOWN;
-        windows.add(createWindow(period, forkTime, takeoverEpoch, promotionMillis));
+        windows.add(
+            createWindow(
+                period,
+                forkTime,
+                takeoverEpoch,
+                promotionMillis != 0 ? promotionMillis : nowMillis));
       }
     }
     if (takeover == null || (takeoverEpoch == history.getRootEpoch() && windows.isEmpty())) {
@@ -202,14 +209,14 @@ public final class LossWindows {
    * clock.
    */
   private static LossWindow createWindow(
-      SourcePeriod period, SourceTime forkTime, long takeoverEpoch, long promotionMillis) {
+      SourcePeriod period, SourceTime forkTime, long takeoverEpoch, long provisionalEndMillis) {
     SourceTime start =
         forkTime.wallMillis() == 0 || period.rolledBack()
             ? new SourceTime(period.epoch(), period.startMillis(), 0, 0)
             : forkTime;
     long stepMillis = Math.max(0, period.backwardStepMillis() - start.backwardStepMillis());
     long startMillis = Watermark.subtractClockStep(start.wallMillis(), stepMillis);
-    long endMillis = period.isClosed() ? period.endMillis() + stepMillis : promotionMillis;
+    long endMillis = period.isClosed() ? period.endMillis() + stepMillis : provisionalEndMillis;
     return new LossWindow(
         period.epoch(),
         period.sourceSite(),

@@ -39,10 +39,11 @@ class EarlierStateTest {
     assertThat(state.source.sinks.get("c").fullsyncCount).isEqualTo(3);
     assertThat(positions.getPosition(5).version()).isEqualTo(new Version(2, 130));
     assertThat(positions.getShownPosition(5).version()).isEqualTo(FORK);
-    Promotion promotion = LossWindows.describePromotion(state.history, 2, "a"::equals);
+    Promotion promotion = LossWindows.describePromotion(state.history, 2, "a"::equals, 9000);
     assertThat(promotion.previousSource()).isEqualTo("a");
     assertThat(promotion.sourceFenced()).isFalse();
     assertThat(promotion.lossStartMillis()).isEqualTo(4000);
+    assertThat(promotion.lossEndMillis()).isEqualTo(9000);
   }
 
   @Test
@@ -54,7 +55,8 @@ class EarlierStateTest {
     assertThat(state.source.activeMillis).isEqualTo(7000);
     assertThat(state.clockOffset).isEqualTo(new ClockOffset(11, 12, 13));
     assertThat(
-            LossWindows.describePromotion(state.history, 2, "a"::equals).removedSiteStartMillis())
+            LossWindows.describePromotion(state.history, 2, "a"::equals, 9000)
+                .removedSiteStartMillis())
         .isEqualTo(Map.of("d", 2000L));
   }
 

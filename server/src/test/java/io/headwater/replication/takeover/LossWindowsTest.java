@@ -83,7 +83,8 @@ class LossWindowsTest {
     }
 
     assertThat(
-            LossWindows.describePromotion(new History(0, branches, periods), epochCount, _ -> true)
+            LossWindows.describePromotion(
+                    new History(0, branches, periods), epochCount, _ -> true, 0)
                 .windows())
         .isEmpty();
   }
