@@ -6,4 +6,5 @@
   A request that was repeated at a new leader read a later limit too.
 - **Fix.** The command reads the limits of all partitions first, and sends them with each request.
 - **Test.** `CancelledApplyTest.overwriteKeepsAWriteThatFollowsItsStartButPrecedesItsFirstPage` failed before.
-- **Cost.** One more call within the site.
+  `TransientStateTest.applyContinuesInARaisedEpoch` had relied on the late limit: it expected the replacement of a write that was still on the link at the start. It now waits for that write first.
+- **Cost.** One more call within the site. A write within the lag before the start stays a conflict, because the site cannot tell it from a later one.

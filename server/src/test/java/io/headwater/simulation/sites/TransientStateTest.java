@@ -103,7 +103,8 @@ final class TransientStateTest {
     sites.promoteSite(sites.siteB, 0);
     sites.deployment.network.healAll();
     sites.waitUntilStreaming();
-    sites.writeKey(sites.siteB, key);
+    // An overwrite replaces only what its site has received before the command starts.
+    sites.replicateWrite(sites.siteB, key, sites.siteA);
     sites.deployment.packets.filter = (_, _, _, message) -> lostMessageType.isInstance(message);
     CompletableFuture<ApplyResult> apply =
         operator.applyLostWrites(sites.siteA, /* overwrite= */ true);
