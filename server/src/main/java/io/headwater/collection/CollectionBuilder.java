@@ -24,6 +24,11 @@ public final class CollectionBuilder {
     this.source = source;
   }
 
+  /** Starts an empty collection whose entries stay in the order in which they are added. */
+  static CollectionBuilder createUnordered(ValueType type) {
+    return new CollectionBuilder(new PackedCollection(type, EntryOrder.POSITION));
+  }
+
   /** Negative zero is stored as zero, to stay canonical. */
   public static void writeScore(ByteWriter entries, double score) {
     entries.writeByte(Long.BYTES).writeLong(Double.doubleToLongBits(score + 0.0));
@@ -31,6 +36,10 @@ public final class CollectionBuilder {
 
   int getCount() {
     return count;
+  }
+
+  long getByteCount() {
+    return (long) copiedBytes + addedEntries.getLength();
   }
 
   /** Adds the source's entries from {@code start} to {@code end}, exclusive. */
@@ -90,8 +99,7 @@ public final class CollectionBuilder {
   }
 
   private void requireSpace(int byteCount) {
-    SizeLimitException.requireWorkingSetSize(
-        (long) copiedBytes + addedEntries.getLength() + byteCount);
+    SizeLimitException.requireWorkingSetSize(getByteCount() + byteCount);
   }
 
   /** Returns the result, which may exceed the value limit. */

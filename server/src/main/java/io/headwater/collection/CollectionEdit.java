@@ -21,7 +21,7 @@ public final class CollectionEdit {
   public CollectionEdit(CollectionView source, IndexSet removed) {
     this.source = source;
     this.removed = removed;
-    added = new CollectionBuilder(new PackedCollection(source.type, EntryOrder.POSITION));
+    added = CollectionBuilder.createUnordered(source.type);
   }
 
   /** Inserts {@code elements} into a list, before its entry at {@code index}. Call it only once. */
@@ -48,18 +48,23 @@ public final class CollectionEdit {
     return removed.isEmpty() && added.getCount() == 0;
   }
 
-  /** Returns the edited collection, packed. It may exceed the value limit. */
+  boolean hasAddedEntries() {
+    return added.getCount() > 0;
+  }
+
+  /** Returns the result of an edit of a packed collection. It may exceed the value limit. */
   public PackedCollection createCollection() {
-    if (source instanceof PackedCollection packed) {
-      return createMerge(packed.order).editPage(packed, 0, Integer.MAX_VALUE);
-    }
-    EntryOrder order = source.type.packedOrder;
-    IndexSet keptIndexes = removed.computeComplement(source.getCount());
-    PackedCollection kept = source.copyEntries(keptIndexes).sortEntries(order);
-    keptIndexes.addRange(insertionIndex, source.getCount());
-    int keptBefore = keptIndexes.getCount() - (source.getCount() - insertionIndex);
-    return new PageMerge(new IndexSet(), sortAddedEntries(order), keptBefore)
-        .editPage(kept, 0, Integer.MAX_VALUE);
+    return createMerge(source.order).editPage((PackedCollection) source, 0, Integer.MAX_VALUE);
+  }
+
+  /** Adds the entries of the edited collection to {@code writer}, and returns that. */
+  CollectionWriter writeEntries(CollectionWriter writer) {
+    int splitIndex = source.type == ValueType.LIST ? insertionIndex : source.getCount();
+    IndexSet kept = removed.computeComplement(source.getCount());
+    kept.visitRanges((start, end) -> writer.addEntries(source, start, Math.min(end, splitIndex)));
+    writer.addEntries(added.createCollection(Records.NO_EXPIRY));
+    kept.visitRanges((start, end) -> writer.addEntries(source, Math.max(start, splitIndex), end));
+    return writer;
   }
 
   PageMerge createMerge(EntryOrder order) {

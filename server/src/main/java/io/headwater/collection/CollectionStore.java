@@ -1,12 +1,9 @@
 package io.headwater.collection;
 
 import io.headwater.collection.PagedHeader.Root;
-import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
-import io.headwater.keyspace.WriteSet;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +20,6 @@ public final class CollectionStore {
   /** An edit that removes more entries, and most of them, copies the others to a new collection. */
   private static final int MAX_SEPARATE_REMOVALS = 4096;
 
-  /** These leave a write room for its keys, the header and the slot's counter. */
-  private static final int MAX_CREATED_BYTES =
-      KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES - 4 * Key.MAX_BYTES;
-
-  private static final int MAX_CREATED_PAGES = KeyValueService.MAX_OPERATION_KEYS - 16;
-
   private CollectionStore() {}
 
   /**
@@ -43,19 +34,23 @@ public final class CollectionStore {
 
   /** Stores the result of {@code edit}, whose source is at {@code key}, and returns its count. */
   public static int applyEdit(Keyspace keyspace, Key key, CollectionEdit edit) {
-    if (edit.source instanceof PageTree tree && !isRebuilt(tree, edit.removed.getCount())) {
-      PagedHeader header = editPages(keyspace, tree, edit);
-      if (header.byteCount() >= MIN_PAGED_BYTES && header.count() > 1) {
-        keyspace.putRecord(key, header.encodeRecord());
-      } else {
-        var remainder = new PageTree(key, header, keyspace::getRecord);
-        putCollection(keyspace, key, remainder.packEntries(), header.expiryMillis());
-      }
-      return header.count();
+    if (!(edit.source instanceof PageTree tree)) {
+      PackedCollection result = edit.createCollection();
+      putCollection(keyspace, key, result, edit.source.expiryMillis);
+      return result.getCount();
     }
-    PackedCollection result = edit.createCollection();
-    putCollection(keyspace, key, result, edit.source.expiryMillis);
-    return result.getCount();
+    PagedHeader header = keepsLittle(tree, edit.removed) ? null : editPages(keyspace, tree, edit);
+    if (header == null) {
+      return edit.writeEntries(new CollectionWriter(keyspace, key, tree.type))
+          .storeCollection(tree.expiryMillis);
+    }
+    if (header.byteCount() >= MIN_PAGED_BYTES && header.count() > 1) {
+      keyspace.putRecord(key, header.encodeRecord());
+    } else {
+      var remainder = new PageTree(key, header, keyspace::getRecord);
+      putCollection(keyspace, key, remainder.packEntries(), header.expiryMillis());
+    }
+    return header.count();
   }
 
   /** Replaces the value of {@code key} with {@code entries}, or deletes it if there are none. */
@@ -63,9 +58,7 @@ public final class CollectionStore {
       Keyspace keyspace, Key key, PackedCollection entries, long expiryMillis) {
     if (entries.getCount() == 0) {
       keyspace.deleteRecord(key);
-    } else if (entries.getByteCount() <= MAX_PACKED_BYTES
-        || entries.getCount() == 1
-        || !tryPutPages(keyspace, key, entries, expiryMillis)) {
+    } else if (entries.getByteCount() <= MAX_PACKED_BYTES || entries.getCount() == 1) {
       byte[] record = entries.record;
       ValueType.requireValueSize(record.length - Records.getPayloadOffset(record));
       keyspace.putRecord(
@@ -73,105 +66,81 @@ public final class CollectionStore {
           entries.expiryMillis == expiryMillis
               ? record
               : Records.replaceExpiry(record, expiryMillis));
+    } else {
+      PageRun run = PageRun.startCollection(keyspace, key);
+      TreeBuilder entryTree = startTree(run, entries, entries.type.pagedOrder);
+      TreeBuilder memberTree =
+          entries.type == ValueType.SORTED_SET
+              ? startTree(run, entries, EntryOrder.MEMBER_HASH)
+              : null;
+      putTrees(keyspace, key, expiryMillis, run, entryTree, memberTree);
     }
   }
 
-  private static boolean isRebuilt(PageTree tree, int removedCount) {
-    int keptCount = tree.getCount() - removedCount;
-    return keptCount == 0
-        || (removedCount > Math.max(keptCount, MAX_SEPARATE_REMOVALS)
-            && tree.getByteCount() / tree.getCount() * keptCount <= Records.MAX_PAYLOAD_BYTES);
+  private static TreeBuilder startTree(PageRun run, PackedCollection entries, EntryOrder order) {
+    return new TreeBuilder(run, entries.type, order).writeLeaves(entries.sortEntries(order));
+  }
+
+  /** Finishes the trees of a new collection, whose pages go to {@code run}, and stores it. */
+  static void putTrees(
+      Keyspace keyspace,
+      Key key,
+      long expiryMillis,
+      PageRun run,
+      TreeBuilder entryTree,
+      @Nullable TreeBuilder memberTree) {
+    Root entryRoot = entryTree.finishTree();
+    Root memberRoot = memberTree == null ? Root.NONE : memberTree.finishTree();
+    var header =
+        new PagedHeader(
+            entryTree.getType(),
+            expiryMillis,
+            run.keys.collectionId,
+            run.getNextPageNumber(),
+            entryTree.getCount(),
+            entryTree.getByteCount(),
+            entryTree.getFingerprint(),
+            entryRoot,
+            memberRoot);
+    run.stageCollection(header);
+    keyspace.putRecord(key, header.encodeRecord());
   }
 
   /**
-   * Returns false, and stores no page, if {@code entries} fit one record but their pages exceed one
-   * write. Separators can repeat a long common prefix of a sorted set's members.
+   * Returns whether copying what {@code removed} leaves of {@code tree} costs less than an edit.
    */
-  private static boolean tryPutPages(
-      Keyspace keyspace, Key key, PackedCollection entries, long expiryMillis) {
-    if (entries.getByteCount() > KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES) {
-      throw new SizeLimitException(
-          "write", entries.getByteCount(), KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES, "bytes");
+  private static boolean keepsLittle(PageTree tree, IndexSet removed) {
+    int removedCount = removed.getCount();
+    int keptCount = tree.getCount() - removedCount;
+    if (removedCount <= Math.max(keptCount, MAX_SEPARATE_REMOVALS)) {
+      return keptCount == 0;
     }
-    ValueType type = entries.type;
-    PageKeys keys = PageKeys.allocateCollection(keyspace, key);
-    var pages = new WriteSet();
-    var writer =
-        new PageWriter(
-            (page, record) -> pages.putRecord(page, Objects.requireNonNull(record)), keys, 1);
-    Root entryRoot = writer.writeTree(entries.sortEntries(type.pagedOrder));
-    Root memberRoot =
-        type == ValueType.SORTED_SET
-            ? writer.writeTree(entries.sortEntries(EntryOrder.MEMBER_HASH))
-            : Root.NONE;
-    if (entries.record.length <= Records.MAX_PAYLOAD_BYTES
-        && (pages.getByteCount() > MAX_CREATED_BYTES || pages.getKeyCount() > MAX_CREATED_PAGES)) {
-      return false;
-    }
-    pages.applyTo(keyspace);
-    var header =
-        new PagedHeader(
-            type,
-            expiryMillis,
-            keys.collectionId,
-            writer.getNextPageNumber(),
-            entries.getCount(),
-            entries.getByteCount(),
-            new PageMerge(new IndexSet(), entries, 0).extendFingerprint(0),
-            entryRoot,
-            memberRoot);
-    keyspace.putRecord(key, header.encodeRecord());
-    return true;
+    long[] keptBytes = {0};
+    removed
+        .computeComplement(tree.getCount())
+        .visitRanges(
+            (start, end) ->
+                tree.visitRuns(
+                    start, end, (page, from, to) -> keptBytes[0] += page.countBytes(from, to)));
+    return 2 * keptBytes[0] <= tree.getByteCount();
   }
 
-  private static PagedHeader editPages(Keyspace keyspace, PageTree tree, CollectionEdit edit) {
-    PagedHeader header = tree.header;
-    var writer =
-        new PageWriter(
-            (page, record) -> {
-              if (record == null) {
-                keyspace.deleteRecord(page);
-              } else {
-                keyspace.putRecord(page, record);
-              }
-            },
-            tree.keys,
-            header.nextPageNumber());
-    PageMerge merge = edit.createMerge(tree.order);
-    Root memberRoot =
-        tree.type == ValueType.SORTED_SET
-            ? new TreeEditor(tree.getMemberIndex(), writer, createIndexMerge(tree, merge))
-                .editTree()
-            : Root.NONE;
-    var editor = new TreeEditor(tree, writer, merge);
-    Root entryRoot = editor.editTree();
-    long count = header.count() + editor.getAddedCount();
-    if (count >= Integer.MAX_VALUE) {
-      throw new SizeLimitException("collection", count, Integer.MAX_VALUE - 1, "members");
-    }
-    return new PagedHeader(
-        header.type(),
-        header.expiryMillis(),
-        header.collectionId(),
-        writer.getNextPageNumber(),
-        (int) count,
-        header.byteCount() + editor.getAddedBytes(),
-        merge.extendFingerprint(header.fingerprint()),
-        entryRoot,
-        memberRoot);
-  }
-
-  /** Returns the changes of a sorted set's member index that correspond to {@code merge}. */
-  private static PageMerge createIndexMerge(PageTree tree, PageMerge merge) {
-    PackedCollection added = merge.added.sortEntries(EntryOrder.MEMBER_HASH);
-    PackedCollection removed = tree.copyEntries(merge.removed).sortEntries(EntryOrder.MEMBER_HASH);
-    var removedIndexes = new IndexSet();
-    for (int index = 0; index < removed.getCount(); index++) {
-      SortKey key = removed.getSortKey(index);
-      if (added.searchKey(key) < 0) {
-        removedIndexes.addIndex(tree.getMemberIndex().searchKey(key));
+  /** Returns the next header, or null if the collection must be written anew. */
+  private static @Nullable PagedHeader editPages(
+      Keyspace keyspace, PageTree tree, CollectionEdit edit) {
+    var pagedEdit = new PagedEdit(keyspace, tree, edit);
+    try {
+      return pagedEdit.editInPlace();
+    } catch (PageUpdates.OverflowException _) {
+      if (keyspace.mayCopyOnWrite()) {
+        return pagedEdit.editCopies();
+      } else if (edit.hasAddedEntries()) {
+        throw new SizeLimitException(
+            ("ERR write changes over %d pages or %d bytes of collections; send fewer members at a"
+                    + " time, or run `headwater upgrade finalize`")
+                .formatted(PageUpdates.MAX_WRITE_KEYS, PageUpdates.MAX_WRITE_BYTES));
       }
+      return null;
     }
-    return new PageMerge(removedIndexes, added, 0);
   }
 }

@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The sub-row that lists the remaining subtrees of a deleted collection. Its payload is a stack of
- * {@link Root}s. Its expiry time is 0, which has passed on every site's clock, so whichever replica
- * leads the source finds it among the expired keys, and continues the deletion.
+ * The sub-row that lists the remaining subtrees of a deleted collection, or the pages that a {@link
+ * PageRun} has left unreachable. Its payload is a stack of {@link Root}s. Its expiry time is 0,
+ * which has passed on every site's clock, so whichever replica leads the source finds it among the
+ * expired keys, and continues the deletion.
  */
 public final class GarbageRow {
   private GarbageRow() {}
@@ -61,13 +62,12 @@ public final class GarbageRow {
     if (subtrees.isEmpty()) {
       keyspace.deleteRecord(rowKey);
     } else {
-
       keyspace.putRecord(rowKey, encodeRecord(subtrees));
     }
     return pageCount;
   }
 
-  private static byte[] encodeRecord(List<Root> subtrees) {
+  static byte[] encodeRecord(List<Root> subtrees) {
     var payload = new ByteWriter();
     subtrees.forEach(subtree -> subtree.writeTo(payload));
     return Records.createRecord(

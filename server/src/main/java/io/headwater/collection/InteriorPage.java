@@ -34,7 +34,11 @@ final class InteriorPage implements Page {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  record Child(int entryCount, long pageNumber, SortKey separator) {}
+  record Child(int entryCount, long pageNumber, SortKey separator) {
+    int countBytes() {
+      return CHILD_BYTES + separator.member().length;
+    }
+  }
 
   private final byte[] record;
   private final int count;
@@ -59,13 +63,14 @@ final class InteriorPage implements Page {
     return new InteriorPage(writer.getBuffer());
   }
 
-  /** Returns a copy, on which {@link #setEntryCount} may be called until it is stored. */
+  /** Returns a copy, on which {@link #setChild} may be called until it is stored. */
   InteriorPage copyPage() {
     return new InteriorPage(record.clone());
   }
 
-  void setEntryCount(int child, int entryCount) {
+  void setChild(int child, int entryCount, long pageNumber) {
     INT_VIEW.set(record, getOffset(child), entryCount);
+    LONG_VIEW.set(record, getOffset(child) + PAGE_NUMBER_OFFSET, pageNumber);
   }
 
   @Override

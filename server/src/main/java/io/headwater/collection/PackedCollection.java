@@ -68,7 +68,7 @@ public final class PackedCollection extends CollectionView implements Page {
   /** Returns the collection that was divided into {@code parts} by {@link #packRange}. */
   public static PackedCollection joinParts(List<PackedCollection> parts) {
     ValueType type = parts.getFirst().type;
-    var builder = new CollectionBuilder(new PackedCollection(type, EntryOrder.POSITION));
+    var builder = CollectionBuilder.createUnordered(type);
     parts.forEach(part -> builder.addEntries(part, 0, part.count));
     return builder.createCollection(Records.NO_EXPIRY).sortEntries(type.packedOrder);
   }

@@ -6,13 +6,15 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Slots;
+import java.util.Arrays;
 
 /**
  * The keys of one collection's sub-rows. Their bytes are the highest two-byte string of its slot,
  * and their suffix is the collection's identifier and a page number, both varints.
  *
  * <p>Pages have numbers from 1, which are never reused. Number 0 is the collection's {@link
- * GarbageRow}, and for identifier 0 the slot's last identifier.
+ * GarbageRow}, and for identifier 0 the slot's counter. That counts the identifiers, and the pages
+ * of copy-on-write edits ({@link PageRun}).
  */
 final class PageKeys {
   private static final char[] NAMES_BY_SLOT = computeNames();
@@ -31,14 +33,28 @@ final class PageKeys {
     return new PageKeys(subRow, new ByteReader(subRow.getSuffix()).readVarint());
   }
 
-  /** Takes an identifier that no earlier collection in the slot of {@code key} has had. */
-  static PageKeys allocateCollection(Keyspace keyspace, Key key) {
-    Key counterKey = new PageKeys(key, 0).getKey(0);
+  /** Returns the key of the counter in the slot of {@code key}. */
+  static Key getCounterKey(Key key) {
+    return new PageKeys(key, 0).getKey(0);
+  }
+
+  /** Takes the next {@code count} values of the counter of {@code key}, and returns the first. */
+  static long allocateIds(Keyspace keyspace, Key key, int count) {
+    Key counterKey = getCounterKey(key);
     byte[] counter = keyspace.getRecord(counterKey);
-    long id = 1 + (counter == null ? 0 : new ByteReader(counter, 1, Long.BYTES).readLong());
+    long lastId = counter == null ? 0 : new ByteReader(counter, 1, Long.BYTES).readLong();
     ByteWriter next = Records.startRecord(ValueType.STRING.code, Records.NO_EXPIRY, Long.BYTES);
-    keyspace.putRecord(counterKey, next.writeLong(id).getBuffer());
-    return new PageKeys(key, id);
+    keyspace.putRecord(counterKey, next.writeLong(lastId + count).getBuffer());
+    return lastId + 1;
+  }
+
+  /** Returns the page number of {@code subRow}, or -1 if it belongs to another collection. */
+  long findPageNumber(Key subRow) {
+    var suffix = new ByteReader(subRow.getSuffix());
+    return suffix.readVarint() == collectionId
+            && Arrays.equals(subRow.getBytes(), slotKey.getBytes())
+        ? suffix.readVarint()
+        : -1;
   }
 
   Key getKey(long pageNumber) {

@@ -20,6 +20,7 @@ public final class PageTree extends CollectionView {
   final PagedHeader header;
   final PageKeys keys;
   final Root root;
+  private final int count;
   private final Function<Key, byte @Nullable []> reader;
   private @Nullable PageTree memberIndex;
 
@@ -41,6 +42,7 @@ public final class PageTree extends CollectionView {
         header,
         new PageKeys(key, header.collectionId()),
         header.entryRoot(),
+        header.count(),
         header.type().pagedOrder,
         reader);
   }
@@ -49,12 +51,14 @@ public final class PageTree extends CollectionView {
       PagedHeader header,
       PageKeys keys,
       Root root,
+      int count,
       EntryOrder order,
       Function<Key, byte @Nullable []> reader) {
     super(header.type(), header.expiryMillis(), order);
     this.header = header;
     this.keys = keys;
     this.root = root;
+    this.count = count;
     this.reader = reader;
     path = new Page[root.level() + 1];
     pathNumbers = new long[path.length];
@@ -65,7 +69,8 @@ public final class PageTree extends CollectionView {
     if (memberIndex == null) {
       memberIndex =
           order == EntryOrder.SCORE
-              ? new PageTree(header, keys, header.memberRoot(), EntryOrder.MEMBER_HASH, reader)
+              ? new PageTree(
+                  header, keys, header.memberRoot(), count, EntryOrder.MEMBER_HASH, reader)
               : this;
     }
     return memberIndex;
@@ -73,7 +78,24 @@ public final class PageTree extends CollectionView {
 
   @Override
   public int getCount() {
-    return header.count();
+    return count;
+  }
+
+  /**
+   * Returns the tree of {@code editedCount} entries that an edit of this one has put in {@code
+   * sink}.
+   */
+  PageTree openEdited(PageSink sink, Root editedRoot, int editedCount) {
+    return new PageTree(
+        header,
+        keys,
+        editedRoot,
+        editedCount,
+        order,
+        key -> {
+          byte[] record = sink.findPage(keys.findPageNumber(key));
+          return record != null ? record : reader.apply(key);
+        });
   }
 
   @Override
@@ -192,8 +214,7 @@ public final class PageTree extends CollectionView {
     return page;
   }
 
-  /** Unlike {@link #readPage}, this sees the changes of a {@link TreeEditor}. */
-  Page loadPage(long pageNumber, int level) {
+  private Page loadPage(long pageNumber, int level) {
     WorkMeter.chargeWork(PAGE_UNITS);
     byte[] record = reader.apply(keys.getKey(pageNumber));
     if (record == null) {

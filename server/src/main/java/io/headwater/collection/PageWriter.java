@@ -2,11 +2,9 @@ package io.headwater.collection;
 
 import io.headwater.collection.InteriorPage.Child;
 import io.headwater.collection.PagedHeader.Root;
-import io.headwater.record.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the pages of one collection, and splits those that are too large. */
@@ -17,6 +15,7 @@ final class PageWriter {
   /**
    * The next {@code content} of a page, which may have any size.
    *
+   * @param pageNumber {@link PageSink#NEW_PAGE} for a new page
    * @param separator the key that divides it from the previous page of its parent
    * @param stored the page's current content; null for a new page
    */
@@ -25,45 +24,31 @@ final class PageWriter {
   /** The items of a node from {@code start} to {@code end}, exclusive. */
   private record Part(int start, int end) {}
 
-  private final BiConsumer<Key, byte @Nullable []> output;
-  private final PageKeys keys;
-  private long nextPageNumber;
+  private final PageSink sink;
 
-  /** {@code output} gets the record of each changed page, or null for a deleted one. */
-  PageWriter(BiConsumer<Key, byte @Nullable []> output, PageKeys keys, long nextPageNumber) {
-    this.output = output;
-    this.keys = keys;
-    this.nextPageNumber = nextPageNumber;
+  PageWriter(PageSink sink) {
+    this.sink = sink;
   }
 
-  long getNextPageNumber() {
-    return nextPageNumber;
-  }
-
-  void deletePage(long pageNumber) {
-    output.accept(keys.getKey(pageNumber), null);
-  }
-
-  /** Replaces {@code stored}, which is null for a new page, unless {@code content} equals it. */
-  void writePage(long pageNumber, @Nullable Page stored, Page content) {
-    if (stored == null || !Arrays.equals(content.getRecord(), stored.getRecord())) {
-      ValueType.requireValueSize(content.getRecord().length - 1L);
-      output.accept(keys.getKey(pageNumber), content.getRecord());
+  /**
+   * Replaces {@code stored}, which is null for a new page, unless {@code content} equals it.
+   * Returns the number of the page that has {@code content}.
+   */
+  long writePage(long pageNumber, @Nullable Page stored, Page content) {
+    if (stored != null && Arrays.equals(content.getRecord(), stored.getRecord())) {
+      return pageNumber;
     }
-  }
-
-  /** Stores a new tree of {@code entries}, which need several pages. */
-  Root writeTree(PackedCollection entries) {
-    return writeRoot(new Node(nextPageNumber++, SortKey.ZERO, null, entries), 0);
+    ValueType.requireValueSize(content.getRecord().length - 1L);
+    return sink.putPage(pageNumber, content.getRecord());
   }
 
   /** Stores {@code node} at {@code level}, and as many levels above it as its pages need. */
   Root writeRoot(Node node, int level) {
     List<Child> children = writeNode(node, 0);
     if (children.size() == 1) {
-      return new Root(node.pageNumber, level);
+      return new Root(children.getFirst().pageNumber(), level);
     }
-    var parent = new Node(nextPageNumber++, SortKey.ZERO, null, InteriorPage.createPage(children));
+    var parent = new Node(PageSink.NEW_PAGE, SortKey.ZERO, null, InteriorPage.createPage(children));
     return writeRoot(parent, level + 1);
   }
 
@@ -84,8 +69,10 @@ final class PageWriter {
     List<Child> children = new ArrayList<>();
     for (Part part : parts) {
       Page page = parts.size() == 1 ? content : content.copyItems(part.start, part.end);
-      long pageNumber = part.equals(successor) ? node.pageNumber : nextPageNumber++;
-      writePage(pageNumber, part.equals(successor) ? node.stored : null, page);
+      long pageNumber =
+          part.equals(successor)
+              ? writePage(node.pageNumber, node.stored, page)
+              : writePage(PageSink.NEW_PAGE, null, page);
       SortKey separator = part.start == 0 ? node.separator : content.getSeparator(part.start);
       children.add(new Child(page.countEntries(), pageNumber, separator));
     }

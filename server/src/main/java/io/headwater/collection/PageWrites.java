@@ -31,14 +31,27 @@ public final class PageWrites {
     }
   }
 
+  /** Returns whether {@code key} is the counter of its slot. */
+  public static boolean isCounter(Key key) {
+    return key.hasSuffix() && key.getSuffix()[0] == 0;
+  }
+
+  /** Returns the key of the counter in the slot of {@code key}. */
+  public static Key getCounterKey(Key key) {
+    return PageKeys.getCounterKey(key);
+  }
+
+  /** Returns whether the operation leaves a header of the collection that has {@code subRow}. */
+  public boolean isLive(Key subRow) {
+    return liveCollections.contains(PageKeys.findCollection(subRow).getKey(0));
+  }
+
   /** Returns the sub-rows to store instead of the operation's {@code staged} ones; null deletes. */
   public Map<Key, byte @Nullable []> selectWrites(Map<Key, byte @Nullable []> staged) {
     Map<Key, byte @Nullable []> writes = LinkedHashMap.newLinkedHashMap(staged.size());
     staged.forEach(
         (key, record) -> {
-          Key collection = PageKeys.findCollection(key).getKey(0);
-          // A deletion of pages writes its garbage row, and a slot's counter is its own.
-          if (liveCollections.contains(collection) || staged.containsKey(collection)) {
+          if (isCounter(key) || isLive(key)) {
             writes.put(key, record);
           }
         });

@@ -7,11 +7,19 @@ import io.headwater.runtime.RequestBudget;
 /** A command exceeds a limit on its values or its memory. */
 public final class SizeLimitException extends RuntimeException {
   SizeLimitException(String subject, long size, long limit, String unit) {
-    super(
-        "ERR %s of %d %s exceeds the limit of %d %s".formatted(subject, size, unit, limit, unit),
-        null,
-        false,
-        false);
+    this("ERR %s of %d %s exceeds the limit of %d %s".formatted(subject, size, unit, limit, unit));
+  }
+
+  SizeLimitException(String reply) {
+    super(reply, null, false, false);
+  }
+
+  /** Returns {@code count}, unless a collection cannot have that many members. */
+  static int requireMemberCount(long count) {
+    if (count >= Integer.MAX_VALUE) {
+      throw new SizeLimitException("collection", count, Integer.MAX_VALUE - 1, "members");
+    }
+    return (int) count;
   }
 
   /** Call this for each member that a command adds to its working set of {@code byteCount}. */

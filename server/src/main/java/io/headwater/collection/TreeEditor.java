@@ -15,14 +15,16 @@ final class TreeEditor {
   private static final int MIN_PAGE_BYTES = PageWriter.MAX_PAGE_BYTES / 4;
 
   private final PageTree tree;
+  private final PageSink sink;
   private final PageWriter writer;
   private final PageMerge merge;
   private long addedCount;
   private long addedBytes;
 
-  TreeEditor(PageTree tree, PageWriter writer, PageMerge merge) {
+  TreeEditor(PageTree tree, PageSink sink, PageMerge merge) {
     this.tree = tree;
-    this.writer = writer;
+    this.sink = sink;
+    this.writer = new PageWriter(sink);
     this.merge = merge;
   }
 
@@ -33,16 +35,18 @@ final class TreeEditor {
     Page stored = tree.readPage(pageNumber, level);
     Page content = editPage(stored, level, 0, tree.getCount(), merge.added.getCount());
     while (content instanceof InteriorPage parent && parent.getCount() == 1) {
-      writer.deletePage(pageNumber);
+      sink.deletePage(pageNumber);
       pageNumber = parent.getPageNumber(0);
-      stored = tree.loadPage(pageNumber, --level);
+      level--;
+      stored =
+          tree.openEdited(sink, new Root(pageNumber, level), parent.getEntryCount(0))
+              .readPage(pageNumber, level);
       content = stored;
     }
     if (content.countBytes() > PageWriter.MAX_PAGE_BYTES) {
       return writer.writeRoot(new Node(pageNumber, SortKey.ZERO, stored, content), level);
     }
-    writer.writePage(pageNumber, stored, content);
-    return new Root(pageNumber, level);
+    return new Root(writer.writePage(pageNumber, stored, content), level);
   }
 
   /** Returns the change of the number of entries, after {@link #editTree}. */
@@ -75,7 +79,9 @@ final class TreeEditor {
     private final int end;
     private final int addedEnd;
 
-    /** A copy of {@link #page} with the new counts of the children that keep their pages. */
+    /**
+     * A copy of {@link #page} with the new counts and numbers of the children that stay one page.
+     */
     private @Nullable InteriorPage recounted;
 
     /** The pages that take the place of each other changed child. */
@@ -132,18 +138,18 @@ final class TreeEditor {
       int minBytes = childStart == 0 ? 1 : Math.min(MIN_PAGE_BYTES, stored.countBytes());
       int byteCount = content.countBytes();
       if (small == null && byteCount >= minBytes && byteCount <= PageWriter.MAX_PAGE_BYTES) {
-        writer.writePage(pageNumber, stored, content);
-        if (addedCount != previousAddedCount) {
+        long nextNumber = writer.writePage(pageNumber, stored, content);
+        if (addedCount != previousAddedCount || nextNumber != pageNumber) {
           recounted = recounted == null ? page.copyPage() : recounted;
-          recounted.setEntryCount(
-              child, childEnd - childStart + (int) (addedCount - previousAddedCount));
+          recounted.setChild(
+              child, childEnd - childStart + (int) (addedCount - previousAddedCount), nextNumber);
         }
         return;
       }
       List<Child> pages = new ArrayList<>();
       replacements.put(child, pages);
       if (content.getCount() == 0) {
-        writer.deletePage(pageNumber);
+        sink.deletePage(pageNumber);
         return;
       }
       var node = new Node(pageNumber, page.getSeparator(child), stored, content);
@@ -154,7 +160,7 @@ final class TreeEditor {
         return;
       }
       if (small != null) {
-        writer.deletePage(small.pageNumber());
+        sink.deletePage(small.pageNumber());
         Page joined = small.content().joinItems(node.separator(), content);
         node = new Node(pageNumber, small.separator(), stored, joined);
       }

@@ -3,12 +3,13 @@ package io.headwater.command;
 import io.headwater.collection.CollectionEdit;
 import io.headwater.collection.CollectionStore;
 import io.headwater.collection.CollectionView;
-import io.headwater.collection.PackedCollection;
+import io.headwater.collection.CollectionWriter;
 import io.headwater.collection.ValueType;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link DataHandler} works with: its arguments, keys, keyspace and reply. */
@@ -58,11 +59,13 @@ final class Call extends Arguments {
   }
 
   /**
-   * Replaces the first key with {@code result}, without an expiry time, and replies with its size.
+   * Replaces the first key with the collection that {@code filler} writes, without an expiry time,
+   * and replies with its size.
    */
-  void storeResult(PackedCollection result) {
-    CollectionStore.putCollection(keyspace, getKey(), result, Records.NO_EXPIRY);
-    reply.writeInteger(result.getCount());
+  void storeResult(ValueType type, Consumer<CollectionWriter> filler) {
+    var writer = new CollectionWriter(keyspace, getKey(), type);
+    filler.accept(writer);
+    reply.writeInteger(writer.storeCollection(Records.NO_EXPIRY));
   }
 
   /** Stores at {@code key} a copy of the value that has {@code record} in the same slot. */
@@ -72,7 +75,13 @@ final class Call extends Arguments {
       keyspace.putRecord(key, record);
     } else {
       CollectionView source = CollectionStore.openCollection(keyspace, key, type, record);
-      CollectionStore.putCollection(keyspace, key, source.packEntries(), source.expiryMillis);
+      if (source.isPaged()) {
+        new CollectionWriter(keyspace, key, type)
+            .addEntries(source)
+            .storeCollection(source.expiryMillis);
+      } else {
+        CollectionStore.putCollection(keyspace, key, source.packEntries(), source.expiryMillis);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.headwater.command;
 import io.headwater.binary.ByteReader;
 import io.headwater.binary.ByteWriter;
 import io.headwater.collection.CollectionBuilder;
+import io.headwater.collection.CollectionWriter;
 import io.headwater.collection.PackedCollection;
 import io.headwater.collection.ValueType;
 import io.headwater.keyspace.WorkMeter;
@@ -11,10 +12,13 @@ import io.headwater.runtime.RequestBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a collection's record from untrusted elements, in any order except in a list. It keeps
- * them in the encoding of {@link PackedCollection}, so any value within the limit fits the heap.
+ * them in the encoding of {@link PackedCollection}, so any value within the limit fits the heap. A
+ * loader with a receiver of parts has no limit.
  */
 final class CollectionLoader {
   static final String FORMAT_ERROR = "ERR Bad data format";
@@ -25,7 +29,11 @@ final class CollectionLoader {
   private static final int COMPARISON_UNITS = WorkMeter.MEMBER_UNITS / 4;
 
   private final ValueType type;
-  private final ByteWriter entries = new ByteWriter();
+  private final @Nullable Consumer<PackedCollection> parts;
+  private ByteWriter entries = new ByteWriter();
+
+  /** The limit on a value applies to the entries from this offset on. */
+  private int valueStart;
 
   /** The offset of each entry in {@link #entries}; empty for a list. */
   private final IntArrayList offsets = new IntArrayList();
@@ -34,7 +42,16 @@ final class CollectionLoader {
   private int elementCount;
 
   CollectionLoader(ValueType type) {
+    this(type, null);
+  }
+
+  /**
+   * {@code parts} gets the entries of a large collection, except those of {@link #createRecord}. It
+   * must detect a member that two parts have.
+   */
+  CollectionLoader(ValueType type, @Nullable Consumer<PackedCollection> parts) {
     this.type = type;
+    this.parts = parts;
   }
 
   static void requireValid(boolean condition) {
@@ -50,7 +67,16 @@ final class CollectionLoader {
       addScore(Numbers.parseDouble(element, FORMAT_ERROR));
       return;
     }
-    ValueType.requireValueSize((long) entries.getLength() + element.length);
+    if (startsEntry && parts != null) {
+      if (entries.getLength() >= CollectionWriter.MAX_BUFFERED_BYTES) {
+        parts.accept(new PackedCollection(type, null, createRecord()));
+        entries = new ByteWriter();
+        offsets.clear();
+        elementCount = 0;
+      }
+      valueStart = entries.getLength();
+    }
+    ValueType.requireValueSize((long) entries.getLength() - valueStart + element.length);
     RequestBudget.getCurrent()
         .reserveWorkingSet(
             (long) entries.getLength() + element.length + 2L * Integer.BYTES * offsets.size());
@@ -74,7 +100,7 @@ final class CollectionLoader {
     requireValid(elementCount > 0 && elementCount % type.entryWidth == 0);
     byte[] count = new ByteWriter(5).writeVarint(elementCount / type.entryWidth).toByteArray();
     int payloadBytes = count.length + entries.getLength();
-    ValueType.requireValueSize(payloadBytes);
+    ValueType.requireValueSize((long) payloadBytes - valueStart);
     ByteWriter record =
         Records.startRecord(type.code, Records.NO_EXPIRY, payloadBytes).writeBytes(count);
     if (type == ValueType.LIST) {

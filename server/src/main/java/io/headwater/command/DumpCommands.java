@@ -2,9 +2,11 @@ package io.headwater.command;
 
 import io.headwater.binary.ByteWriter;
 import io.headwater.collection.CollectionView;
+import io.headwater.collection.CollectionWriter;
 import io.headwater.collection.PackedCollection;
 import io.headwater.collection.SizeLimitException;
 import io.headwater.collection.ValueType;
+import io.headwater.config.ClientLimits;
 import io.headwater.record.Records;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,14 +17,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code DUMP} and {@code RESTORE}. A payload is a value in Valkey's RDB format, followed by the
  * RDB version (2 bytes) and a CRC-64/Jones of all that (8 bytes), both little-endian.
  */
 public final class DumpCommands {
-  /** Covers the largest value, in which a length may take one byte more for every 65. */
-  public static final int MAX_PAYLOAD_BYTES = Records.MAX_PAYLOAD_BYTES / 32 * 33;
+  /** {@code RESTORE} takes every reply of {@code DUMP}. */
+  public static final int MAX_PAYLOAD_BYTES = ClientLimits.MAX_REPLY_BYTES;
 
   /** Redis 5 and later, and every Valkey, read this version. */
   private static final int WRITTEN_VERSION = 9;
@@ -91,14 +94,42 @@ public final class DumpCommands {
       throw new CommandException("ERR Invalid TTL value, must be >= 0");
     }
     ExpiryUnit unit = options.contains("absttl") ? ExpiryUnit.PXAT : ExpiryUnit.PX;
-    byte[] record = RdbReader.decodeValue(verifyPayload(call.getBytes(3)));
-    call.putCopy(call.getKey(), record);
+    var value = new RestoredValue(call);
+    value.storeValue(RdbReader.decodeValue(verifyPayload(call.getBytes(3)), value::addPart));
     if (expiryAmount > 0) {
       call.setExpiry(
           Objects.requireNonNull(call.keyspace.getRecord(call.getKey())),
           unit.convertToExpiry(call, expiryAmount));
     }
     call.reply.writeOk();
+  }
+
+  /** Stores a value at the first key of {@code call}. A large collection arrives in parts. */
+  private static final class RestoredValue {
+    private final Call call;
+    private @Nullable CollectionWriter writer;
+    private long entryCount;
+
+    RestoredValue(Call call) {
+      this.call = call;
+    }
+
+    void addPart(PackedCollection part) {
+      if (writer == null) {
+        writer = new CollectionWriter(call.keyspace, call.getKey(), part.type);
+      }
+      writer.addEntries(part);
+      entryCount += part.getCount();
+    }
+
+    void storeValue(byte[] lastPart) {
+      if (writer == null) {
+        call.putCopy(call.getKey(), lastPart);
+        return;
+      }
+      addPart(new PackedCollection(ValueType.getTypeOf(lastPart), null, lastPart));
+      CollectionLoader.requireValid(writer.storeCollection(Records.NO_EXPIRY) == entryCount);
+    }
   }
 
   /** {@code IDLETIME} and {@code FREQ} are only checked, because no key is ever evicted. */

@@ -2,12 +2,15 @@ package io.headwater.command;
 
 import static io.headwater.command.CollectionLoader.requireValid;
 
+import io.headwater.collection.PackedCollection;
 import io.headwater.collection.ValueType;
 import io.headwater.record.Records;
 import io.headwater.runtime.RequestBudget;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes an RDB value. The input is untrusted: each length is checked before it is allocated. */
 final class RdbReader {
@@ -28,8 +31,15 @@ final class RdbReader {
 
   /** Returns the record, without an expiry time, of the type byte and value in {@code input}. */
   static byte[] decodeValue(ByteBuffer input) {
+    return decodeValue(input, null);
+  }
+
+  /**
+   * Like the other overload, but returns only the last of the {@code parts} of a large collection.
+   */
+  static byte[] decodeValue(ByteBuffer input, @Nullable Consumer<PackedCollection> parts) {
     try {
-      byte[] record = new RdbReader(input).readRecord();
+      byte[] record = new RdbReader(input).readRecord(parts);
       requireValid(!input.hasRemaining());
       return record;
     } catch (BufferUnderflowException _) {
@@ -67,13 +77,13 @@ final class RdbReader {
     return byteCount;
   }
 
-  private byte[] readRecord() {
+  private byte[] readRecord(@Nullable Consumer<PackedCollection> parts) {
     RdbType type = RdbType.parseCode(readUnsignedByte());
     if (type == RdbType.STRING) {
       byte[] value = readString();
       return ValueType.STRING.createRecord(Records.NO_EXPIRY, value, 0, value.length);
     }
-    var loader = new CollectionLoader(type.valueType);
+    var loader = new CollectionLoader(type.valueType, parts);
     switch (type) {
       case SET_INTSET -> readNestedString().readIntset(loader);
       case HASH_LISTPACK, SORTED_SET_LISTPACK, SET_LISTPACK ->

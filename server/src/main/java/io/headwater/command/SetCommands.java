@@ -8,8 +8,10 @@ import io.headwater.collection.IndexSet;
 import io.headwater.collection.PackedCollection;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Commands on sets. */
@@ -35,11 +37,7 @@ final class SetCommands {
     group.addWrite("smove", 4, KeyPositions.FIRST_TWO, SetCommands::moveMember);
     for (SetOperation operation : SetOperation.values()) {
       String name = "s" + operation.commandSuffix;
-      group.addRead(
-          name,
-          -2,
-          KeyPositions.ALL,
-          call -> writeMembers(call, combineSets(call, operation, call.keys)));
+      group.addRead(name, -2, KeyPositions.ALL, call -> writeCombination(call, operation));
       group.addWrite(
           name + "store", -3, KeyPositions.ALL, call -> storeCombination(call, operation));
     }
@@ -107,8 +105,25 @@ final class SetCommands {
     call.reply.writeFlag(index >= 0);
   }
 
+  private static void writeCombination(Call call, SetOperation operation) {
+    List<PackedCollection> parts = new ArrayList<>();
+    long[] byteCount = {0};
+    combineSets(
+        call,
+        operation,
+        call.keys,
+        part -> {
+          byteCount[0] += part.getByteCount();
+          ReplyWriter.requireReplySize(byteCount[0]);
+          parts.add(part);
+        });
+    call.reply.writeSetHeader(parts.stream().mapToInt(PackedCollection::getCount).sum());
+    parts.forEach(part -> part.writeEntries(0, part.getCount(), call.reply));
+  }
+
   private static void storeCombination(Call call, SetOperation operation) {
-    call.storeResult(combineSets(call, operation, call.keys.subList(1, call.keys.size())));
+    List<Key> inputKeys = call.keys.subList(1, call.keys.size());
+    call.storeResult(SET, writer -> combineSets(call, operation, inputKeys, writer::addEntries));
   }
 
   private static void countIntersection(Call call) {
@@ -116,13 +131,14 @@ final class SetCommands {
       throw new CommandException("ERR Number of keys can't be greater than number of args");
     }
     long limit = CollectionCommands.parseCardinalityLimit(call);
-    call.reply.writeInteger(
-        Math.min(limit, combineSets(call, SetOperation.INTERSECTION, call.keys).getCount()));
+    long[] count = {0};
+    combineSets(call, SetOperation.INTERSECTION, call.keys, part -> count[0] += part.getCount());
+    call.reply.writeInteger(Math.min(limit, count[0]));
   }
 
-  /** Returns a temporary set, without the expiry time of any input. */
-  private static PackedCollection combineSets(Call call, SetOperation operation, List<Key> keys) {
+  private static void combineSets(
+      Call call, SetOperation operation, List<Key> keys, Consumer<PackedCollection> output) {
     Stream<Key> inputKeys = Stream.concat(keys.stream().limit(1), keys.stream().skip(1).distinct());
-    return operation.combineSets(inputKeys.toList(), key -> call.getCollection(key, SET));
+    operation.combineSets(inputKeys.toList(), key -> call.getCollection(key, SET), output);
   }
 }

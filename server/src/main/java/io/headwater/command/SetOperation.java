@@ -11,12 +11,15 @@ import io.headwater.keyspace.WorkMeter;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -34,6 +37,11 @@ enum SetOperation {
 
   /** Reading this many entries of a paged collection in order costs as much as one search. */
   private static final int ENTRIES_PER_SEARCH = 8;
+
+  /** The working set that the paged inputs of one range of member hashes need, on average. */
+  private static final int RANGE_BYTES = 4 << 20;
+
+  private static final long HASH_LIMIT = 1L << Integer.SIZE;
 
   final String commandSuffix;
 
@@ -65,22 +73,77 @@ enum SetOperation {
     this.commandSuffix = commandSuffix;
   }
 
+  /** Only a union keeps members that the first input lacks. */
+  private long countRanges(int inputCount, IntFunction<CollectionView> inputs) {
+    long byteCount =
+        IntStream.range(0, this == UNION ? inputCount : 1)
+            .mapToObj(inputs)
+            .filter(CollectionView::isPaged)
+            .mapToLong(
+                input -> input.getByteCount() + (long) MEMBER_OVERHEAD_BYTES * input.getCount())
+            .sum();
+    return 1 + byteCount / RANGE_BYTES;
+  }
+
   /**
-   * Returns the result's members and scores. It holds one input at a time; a set's scores are 1.
+   * Passes the result's members and scores to {@code output}, one range of their hashes at a time,
+   * so that paged inputs may have any size. It holds one input at a time; a set's scores are 1.
    */
-  List<Map.Entry<byte[], Double>> combineCollections(
+  void combineCollections(
       int inputCount,
       IntFunction<CollectionView> inputs,
       Weighting weighting,
-      DoubleBinaryOperator aggregate) {
+      DoubleBinaryOperator aggregate,
+      Consumer<List<Map.Entry<byte[], Double>>> output) {
+    long hashCount = Math.ceilDiv(HASH_LIMIT, countRanges(inputCount, inputs));
+    for (long start = 0; start < HASH_LIMIT; start += hashCount) {
+      var range = new HashRange(start, Math.min(HASH_LIMIT, start + hashCount));
+      output.accept(combineRange(inputCount, inputs, weighting, aggregate, range));
+    }
+  }
+
+  /** The member hashes from {@code start} to {@code end}, exclusive. */
+  private record HashRange(long start, long end) {
+    boolean isComplete() {
+      return end - start == HASH_LIMIT;
+    }
+
+    /** Returns indexes of {@code input} that include those of this range. */
+    IndexRange findIndexes(CollectionView input) {
+      return input.isPaged() && !isComplete()
+          ? new IndexRange(input.countBeforeCursor(start), input.countBeforeCursor(end))
+          : new IndexRange(0, input.getCount());
+    }
+
+    boolean containsMember(byte[] member) {
+      long hash = isComplete() ? 0 : CollectionView.computeCursor(member);
+      return hash >= start && hash < end;
+    }
+  }
+
+  private List<Map.Entry<byte[], Double>> combineRange(
+      int inputCount,
+      IntFunction<CollectionView> inputs,
+      Weighting weighting,
+      DoubleBinaryOperator aggregate,
+      HashRange range) {
     Map<Member, Double> result = new HashMap<>();
     long resultBytes = 0;
     for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
       CollectionView input = inputs.apply(inputIndex).getMemberIndex();
+      IndexRange candidates = range.findIndexes(input);
       Map<Member, Double> next = this == INTERSECTION ? new HashMap<>() : result;
-      int[] indexes = this == UNION || inputIndex == 0 ? null : findMembers(input, result.keySet());
-      for (int step = 0; step < (indexes == null ? input.getCount() : indexes.length); step++) {
-        int index = indexes == null ? step : indexes[step];
+      int[] indexes =
+          this == UNION
+                  || inputIndex == 0
+                  || !input.isPaged()
+                  || result.size() >= candidates.getLength() / ENTRIES_PER_SEARCH
+              ? null
+              : findMembers(input, result.keySet());
+      for (int step = 0;
+          step < (indexes == null ? candidates.getLength() : indexes.length);
+          step++) {
+        int index = indexes == null ? candidates.start() + step : indexes[step];
         Member member = new Member(input.getMember(index));
         double score =
             weighting.weightScore(
@@ -90,7 +153,7 @@ enum SetOperation {
           next.remove(member);
         } else if (previous != null) {
           next.put(member, aggregate.applyAsDouble(previous, score));
-        } else if (this == UNION || inputIndex == 0) {
+        } else if ((this == UNION || inputIndex == 0) && range.containsMember(member.bytes)) {
           next.put(member, score);
           resultBytes += member.bytes.length + MEMBER_OVERHEAD_BYTES;
         }
@@ -103,18 +166,13 @@ enum SetOperation {
         .toList();
   }
 
-  /**
-   * Returns the ascending indexes of {@code members}, or null if reading all of {@code input} is
-   * cheaper.
-   */
-  private static int @Nullable [] findMembers(CollectionView input, Set<Member> members) {
-    return prefersSearches(input, members.size())
-        ? members.stream()
-            .mapToInt(member -> input.findMember(member.bytes))
-            .filter(index -> index >= 0)
-            .sorted()
-            .toArray()
-        : null;
+  /** Returns the ascending indexes of {@code members}. */
+  private static int[] findMembers(CollectionView input, Set<Member> members) {
+    return members.stream()
+        .mapToInt(member -> input.findMember(member.bytes))
+        .filter(index -> index >= 0)
+        .sorted()
+        .toArray();
   }
 
   /**
@@ -126,19 +184,45 @@ enum SetOperation {
             || input.getByteCount() > Records.MAX_PAYLOAD_BYTES);
   }
 
+  /**
+   * Passes disjoint temporary sets to {@code output}, which form the result. There is only one
+   * unless the paged inputs are large.
+   */
+  void combineSets(
+      List<Key> keys, Function<Key, CollectionView> inputs, Consumer<PackedCollection> output) {
+    List<Key> ordered = new ArrayList<>(keys);
+    if (this == INTERSECTION) {
+      Collections.swap(ordered, 0, findSmallestInput(keys, inputs));
+    }
+    IntFunction<CollectionView> orderedInputs = index -> inputs.apply(ordered.get(index));
+    if (countRanges(keys.size(), orderedInputs) == 1) {
+      output.accept(mergePackedSets(ordered, inputs));
+      return;
+    }
+    combineCollections(
+        keys.size(),
+        orderedInputs,
+        (_, score) -> score,
+        (score, _) -> score,
+        members -> {
+          var edit = new CollectionEdit(new PackedCollection(ValueType.SET, null, null));
+          members.forEach(member -> edit.addMember(member.getKey()));
+          output.accept(edit.createCollection());
+        });
+  }
+
   /** Returns a temporary set, in time that is nearly linear in the total size of the inputs. */
-  PackedCollection combineSets(List<Key> keys, Function<Key, CollectionView> inputs) {
+  private PackedCollection mergePackedSets(List<Key> keys, Function<Key, CollectionView> inputs) {
     if (this == UNION) {
       return uniteSets(keys, inputs);
     }
-    int firstIndex = this == INTERSECTION ? findSmallestInput(keys, inputs) : 0;
-    PackedCollection first = inputs.apply(keys.get(firstIndex)).packEntries();
+    PackedCollection first = inputs.apply(keys.getFirst()).packEntries();
     var removedIndexes = new IndexSet();
-    for (int index = 0; index < keys.size(); index++) {
-      if (index != firstIndex && this == DIFFERENCE) {
-        markCommonMembers(first, inputs.apply(keys.get(index)), removedIndexes);
-      } else if (index != firstIndex) {
-        first = intersectSets(first, inputs.apply(keys.get(index)));
+    for (Key key : keys.subList(1, keys.size())) {
+      if (this == DIFFERENCE) {
+        markCommonMembers(first, inputs.apply(key), removedIndexes);
+      } else {
+        first = intersectSets(first, inputs.apply(key));
       }
     }
     return new CollectionEdit(first, removedIndexes).createCollection();

@@ -2,7 +2,9 @@ package io.headwater.command;
 
 import static io.headwater.collection.ValueType.SORTED_SET;
 
+import io.headwater.collection.CollectionEdit;
 import io.headwater.collection.CollectionView;
+import io.headwater.collection.PackedCollection;
 import io.headwater.collection.ValueType;
 import io.headwater.command.Command.KeyPositions;
 import io.headwater.record.Key;
@@ -10,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.DoubleBinaryOperator;
 import java.util.stream.IntStream;
 
@@ -63,19 +66,35 @@ final class SortedSetCombinations {
 
   private void writeResult() {
     parseOptions();
-    CollectionView result = SortedSetCommands.buildSortedSet(combineInputs());
+    var edit = new CollectionEdit(new PackedCollection(SORTED_SET, null, null));
+    combineInputs(scores -> addMembers(edit, scores));
+    CollectionView result = edit.createCollection();
     CollectionCommands.writeRange(
         call.reply, result, new IndexRange(0, result.getCount()), false, withScores);
   }
 
   private void storeResult() {
     parseOptions();
-    call.storeResult(SortedSetCommands.buildSortedSet(combineInputs()));
+    call.storeResult(
+        SORTED_SET,
+        writer ->
+            combineInputs(
+                scores -> {
+                  var edit = new CollectionEdit(new PackedCollection(SORTED_SET, null, null));
+                  addMembers(edit, scores);
+                  writer.addEntries(edit.createCollection());
+                }));
+  }
+
+  private static void addMembers(CollectionEdit edit, List<Map.Entry<byte[], Double>> scores) {
+    scores.forEach(entry -> edit.addScoredMember(entry.getKey(), entry.getValue()));
   }
 
   private void countResult() {
     long limit = CollectionCommands.parseCardinalityLimit(call);
-    call.reply.writeInteger(Math.min(limit, combineInputs().size()));
+    long[] count = {0};
+    combineInputs(scores -> count[0] += scores.size());
+    call.reply.writeInteger(Math.min(limit, count[0]));
   }
 
   private void parseOptions() {
@@ -104,13 +123,14 @@ final class SortedSetCombinations {
     }
   }
 
-  private List<Map.Entry<byte[], Double>> combineInputs() {
+  private void combineInputs(Consumer<List<Map.Entry<byte[], Double>>> output) {
     int[] order = orderInputs();
-    return operation.combineCollections(
+    operation.combineCollections(
         order.length,
         index -> getInput(order[index]),
         (index, score) -> replaceNaN(weights[order[index]] * score),
-        aggregate);
+        aggregate,
+        output);
   }
 
   /**

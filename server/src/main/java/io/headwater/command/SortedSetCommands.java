@@ -5,7 +5,6 @@ import static io.headwater.collection.ValueType.SORTED_SET;
 import io.headwater.collection.CollectionEdit;
 import io.headwater.collection.CollectionView;
 import io.headwater.collection.IndexSet;
-import io.headwater.collection.PackedCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -192,13 +191,6 @@ final class SortedSetCommands {
       set.writeValue(range.start(), call.reply);
     }
     CollectionCommands.removeEntries(call, set, range.toIndexSet());
-  }
-
-  /** Returns a new sorted set of {@code scores}, whose members are distinct. */
-  static PackedCollection buildSortedSet(Collection<Map.Entry<byte[], Double>> scores) {
-    var edit = new CollectionEdit(new PackedCollection(SORTED_SET, null, null));
-    scores.forEach(entry -> edit.addScoredMember(entry.getKey(), entry.getValue()));
-    return edit.createCollection();
   }
 
   /** Returns the indexes of those {@code members} that are in {@code set}. */

@@ -81,7 +81,9 @@ final class SortedSetRanges {
               offset < 0 ? Long.MAX_VALUE : offset, limit < 0 ? Long.MAX_VALUE : limit, reversed);
     }
     if (stores) {
-      call.storeResult(set.packRange(range.start(), range.end()));
+      IndexRange stored = range;
+      call.storeResult(
+          ValueType.SORTED_SET, writer -> writer.addEntries(set, stored.start(), stored.end()));
     } else {
       CollectionCommands.writeRange(call.reply, set, range, reversed, withScores);
     }

@@ -2,6 +2,8 @@ package io.headwater.command;
 
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.SpillFile;
+import io.headwater.keyspace.SpilledPages;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.keyspace.WriteSet;
 import io.headwater.record.Key;
@@ -23,7 +25,11 @@ public final class StagedKeyspace implements Keyspace {
 
   /** Returns the size of the keys and records that {@link #commitChanges} would write. */
   public long getChangedBytes() {
-    return writes.getByteCount();
+    long byteCount = writes.getByteCount();
+    for (int index = 0; index < writes.getSpilledPages().size(); index++) {
+      byteCount += writes.getSpilledPages().get(index).getByteCount();
+    }
+    return byteCount;
   }
 
   public int getChangedKeyCount() {
@@ -41,9 +47,14 @@ public final class StagedKeyspace implements Keyspace {
 
   @Override
   public byte @Nullable [] getRecord(Key key) {
-    byte[] record = writes.containsKey(key) ? writes.getRecord(key) : parent.getRecord(key);
+    byte[] record = writes.containsKey(key) ? writes.getRecord(key) : getUnchangedRecord(key);
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + (record == null ? 0L : record.length));
     return record;
+  }
+
+  private byte @Nullable [] getUnchangedRecord(Key key) {
+    byte[] spilled = writes.findSpilledPage(key);
+    return spilled != null ? spilled : parent.getRecord(key);
   }
 
   @Override
@@ -75,6 +86,31 @@ public final class StagedKeyspace implements Keyspace {
   }
 
   @Override
+  public long countStagedBytes() {
+    return parent.countStagedBytes() + writes.getByteCount();
+  }
+
+  @Override
+  public int countStagedKeys() {
+    return parent.countStagedKeys() + writes.getKeyCount();
+  }
+
+  @Override
+  public SpillFile getSpillFile() {
+    return parent.getSpillFile();
+  }
+
+  @Override
+  public void putSpilledPages(SpilledPages pages) {
+    writes.putSpilledPages(pages);
+  }
+
+  @Override
+  public boolean mayCopyOnWrite() {
+    return parent.mayCopyOnWrite();
+  }
+
+  @Override
   public void recordFlush() {
     writes.recordFlush();
   }
@@ -83,11 +119,24 @@ public final class StagedKeyspace implements Keyspace {
     WorkMeter.chargeWork(WorkMeter.MEMBER_UNITS + recordBytes);
     if (writes.exceedsKeyLimit(/* countingConfirmedKeys= */ false)) {
       throw CommandException.createLimitError(
-          "ERR write exceeds the limit of " + KeyValueService.MAX_OPERATION_KEYS + " keys");
+          "ERR write exceeds the limit of "
+              + KeyValueService.MAX_OPERATION_KEYS
+              + " keys"
+              + describePages(writes.getSubRowCount()));
     }
     if (writes.exceedsByteLimit()) {
-      throw CommandException.createSizeError("write", writes.getByteCount(), writes.getByteLimit());
+      // The rest of the write is not run, so its size is unknown.
+      throw CommandException.createLimitError(
+          "ERR write of at least %d bytes exceeds the limit of %d bytes%s"
+              .formatted(
+                  writes.getByteCount(),
+                  writes.getByteLimit(),
+                  describePages(writes.getSubRowCount())));
     }
+  }
+
+  private static String describePages(int pageCount) {
+    return pageCount == 0 ? "" : ", counting " + pageCount + " pages of large collections";
   }
 
   @Override

@@ -68,6 +68,37 @@ public interface Keyspace {
    */
   default void confirmRecord(Key key) {}
 
+  /** Returns at least the size of the keys and records that the operation has written so far. */
+  default long countStagedBytes() {
+    return 0;
+  }
+
+  /** Like {@link #countStagedBytes}, for their number. */
+  default int countStagedKeys() {
+    return 0;
+  }
+
+  /**
+   * Returns the temporary file of this run of a write.
+   *
+   * @throws TimeSliceException on a thread that must not wait for the disk
+   */
+  default SpillFile getSpillFile() {
+    throw new UnsupportedOperationException("only a write operation has a spill file");
+  }
+
+  /** Like {@link #putRecord} for each of {@code pages}, whose keys were never used. */
+  default void putSpilledPages(SpilledPages pages) {
+    throw new UnsupportedOperationException("only a write operation stores pages");
+  }
+
+  /**
+   * Returns whether the site's {@code cluster_version} lets a live collection have garbage rows.
+   */
+  default boolean mayCopyOnWrite() {
+    return true;
+  }
+
   /** Notes that a flush of the partition begins. It also overrides lost writes of absent keys. */
   default void recordFlush() {}
 

@@ -1,10 +1,12 @@
 package io.headwater.keyspace;
 
 import io.headwater.record.Key;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ public final class WriteSet {
   private @Nullable Map<Key, byte @Nullable []> records;
   private @Nullable Set<Key> writtenAndDeletedKeys;
   private @Nullable Set<Key> confirmedKeys;
+  private @Nullable List<SpilledPages> spilledPages;
   private boolean beginsFlush;
   private long byteCount;
   private long subRowBytes;
@@ -39,6 +42,22 @@ public final class WriteSet {
    */
   public Map<Key, byte @Nullable []> getRecords() {
     return records == null ? Collections.<Key, byte @Nullable []>emptyMap() : records;
+  }
+
+  /** Returns the record of {@code key} among the spilled pages, or null. */
+  public byte @Nullable [] findSpilledPage(Key key) {
+    byte[] record = null;
+    if (spilledPages != null && key.hasSuffix()) {
+      for (int index = 0; record == null && index < spilledPages.size(); index++) {
+        record = spilledPages.get(index).findPage(key);
+      }
+    }
+    return record;
+  }
+
+  /** The caller must not modify the result. A record of this set replaces a spilled page. */
+  public List<SpilledPages> getSpilledPages() {
+    return spilledPages == null ? List.of() : spilledPages;
   }
 
   /** Returns whether the delete of {@code key} is a change even if the key was absent before. */
@@ -99,6 +118,13 @@ public final class WriteSet {
     replaceRecord(key, record);
   }
 
+  public void putSpilledPages(SpilledPages pages) {
+    if (spilledPages == null) {
+      spilledPages = new ArrayList<>();
+    }
+    spilledPages.add(pages);
+  }
+
   public void deleteRecord(Key key) {
     if (replaceRecord(key, null) != null) {
       markWrittenAndDeleted(key);
@@ -130,6 +156,9 @@ public final class WriteSet {
 
   /** Repeats the writes on {@code keyspace}. */
   public void applyTo(Keyspace keyspace) {
+    if (spilledPages != null) {
+      spilledPages.forEach(keyspace::putSpilledPages);
+    }
     if (records != null) {
       for (Map.Entry<Key, byte @Nullable []> write : records.entrySet()) {
         byte[] record = write.getValue();
@@ -154,6 +183,7 @@ public final class WriteSet {
     records = null;
     writtenAndDeletedKeys = null;
     confirmedKeys = null;
+    spilledPages = null;
     beginsFlush = false;
     byteCount = 0;
     subRowBytes = 0;

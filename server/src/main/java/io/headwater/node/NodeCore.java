@@ -188,6 +188,7 @@ public final class NodeCore implements KeyValueService {
                 resources.backgroundExecutor(),
                 new HeapBudget(poolBytes, shareBytes),
                 new LeaderPermits(),
+                resources.logEnvironment().disk(),
                 diskBudget::isDiskFull),
             new ReplicationContext(
                 () -> replicationConfig,

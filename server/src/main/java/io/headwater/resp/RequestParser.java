@@ -4,6 +4,7 @@ import io.headwater.command.Arguments;
 import io.headwater.command.CommandException;
 import io.headwater.command.DumpCommands;
 import io.headwater.config.ClientLimits;
+import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -25,6 +26,9 @@ public final class RequestParser {
 
   /** The heap that an argument needs beside its bytes. */
   private static final int ARGUMENT_OVERHEAD_BYTES = 24;
+
+  /** The key and the options beside the largest payload of {@code RESTORE}. */
+  private static final int RESTORE_OVERHEAD_BYTES = Key.MAX_BYTES + 1024;
 
   /** Smaller amounts are charged together with the finished request. */
   private static final int MIN_CHARGE_BYTES = 8 << 10;
@@ -196,11 +200,25 @@ public final class RequestParser {
     return true;
   }
 
-  /** The payload of {@code RESTORE} is a value with its framing. */
-  private boolean isRestorablePayload(long length) {
-    return argumentIndex == 3
-        && length <= DumpCommands.MAX_PAYLOAD_BYTES
-        && new Arguments(Arrays.copyOf(arguments, 1)).isKeyword(0, "restore");
+  /** Returns whether the next argument is the payload of {@code RESTORE}, or one of its options. */
+  private boolean hasRestorePayload() {
+    return argumentIndex >= 3 && new Arguments(Arrays.copyOf(arguments, 1)).isKeyword(0, "restore");
+  }
+
+  private void checkSizes(long length) {
+    boolean restores = hasRestorePayload();
+    int maxValueBytes =
+        restores && argumentIndex == 3 ? DumpCommands.MAX_PAYLOAD_BYTES : Records.MAX_PAYLOAD_BYTES;
+    long maxRequestBytes = limits.maxRequestBytes();
+    if (restores && maxRequestBytes == DumpCommands.MAX_PAYLOAD_BYTES) {
+      maxRequestBytes += RESTORE_OVERHEAD_BYTES;
+    }
+    if (length > maxValueBytes) {
+      throw rejectRequest(CommandException.createSizeError("value", length, maxValueBytes));
+    } else if (requestBytes > maxRequestBytes) {
+      throw rejectRequest(
+          CommandException.createSizeError("request", requestBytes, maxRequestBytes));
+    }
   }
 
   private boolean readBulkHeader(ByteBuf input) {
@@ -222,12 +240,9 @@ public final class RequestParser {
     requestBytes += length + ARGUMENT_OVERHEAD_BYTES;
     if (requestBytes > MAX_UNAUTHENTICATED_BYTES && !authenticated.getAsBoolean()) {
       throw new ProtocolException("unauthenticated bulk length");
-    } else if (!skipping && length > Records.MAX_PAYLOAD_BYTES && !isRestorablePayload(length)) {
-      throw rejectRequest(
-          CommandException.createSizeError("value", length, Records.MAX_PAYLOAD_BYTES));
-    } else if (!skipping && requestBytes > limits.maxRequestBytes()) {
-      throw rejectRequest(
-          CommandException.createSizeError("request", requestBytes, limits.maxRequestBytes()));
+    } else if (!skipping
+        && (length > Records.MAX_PAYLOAD_BYTES || requestBytes > limits.maxRequestBytes())) {
+      checkSizes(length);
     }
     return true;
   }

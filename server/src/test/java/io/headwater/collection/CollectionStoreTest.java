@@ -2,14 +2,19 @@ package io.headwater.collection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.headwater.delta.Deltas;
 import io.headwater.delta.PageDeltas;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.SpillFile;
+import io.headwater.keyspace.SpilledPages;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
+import io.headwater.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +48,79 @@ class CollectionStoreTest {
     "HASH, 1500, 6"
   })
   void keepsTheEntriesOfRandomEdits(ValueType type, int paddingBytes, long seed) {
+    runRandomEdits(type, paddingBytes, seed);
+  }
+
+  /** In a write that is nearly full, every new page is spilled, and every edit copies its pages. */
+  @ParameterizedTest
+  @CsvSource({"LIST, 900, 7", "SORTED_SET, 600, 8", "SORTED_SET, 5, 9", "HASH, 1500, 10"})
+  void keepsTheEntriesOfRandomSpilledEdits(ValueType type, int paddingBytes, long seed) {
+    keyspace.stagedBytes = PageUpdates.MAX_WRITE_BYTES;
+    runRandomEdits(type, paddingBytes, seed);
+    assertThat(keyspace.spilledRunCount).isGreaterThan(200);
+  }
+
+  @Test
+  void removesMoreMembersThanOnePassOverTheMemberIndex() {
+    List<Entry> entries =
+        IntStream.range(0, 400_000).mapToObj(index -> new Entry("member" + index, index)).toList();
+    storeEntries(ValueType.SORTED_SET, entries);
+    for (long stagedBytes : new long[] {0, PageUpdates.MAX_WRITE_BYTES}) {
+      keyspace.stagedBytes = stagedBytes;
+      removeFirstEntries(ValueType.SORTED_SET, entries.size() / 2);
+      entries = entries.subList(entries.size() / 2, entries.size());
+      checkEntries(ValueType.SORTED_SET, new ArrayList<>(entries), new Random(1));
+    }
+  }
+
+  @Test
+  void rewritesTheCollectionForARemovalThatItMayNotCopyOnWrite() {
+    List<Entry> entries =
+        IntStream.range(0, 40_000).mapToObj(index -> new Entry("member" + index, index)).toList();
+    storeEntries(ValueType.SORTED_SET, entries);
+    long firstId = findHeader().collectionId();
+    keyspace.stagedBytes = PageUpdates.MAX_WRITE_BYTES;
+    keyspace.mayCopyOnWrite = false;
+    assertThatThrownBy(() -> storeEntries(ValueType.SORTED_SET, List.of(new Entry("new", 1))))
+        .hasMessageContainingAll("pages", "upgrade finalize");
+    removeFirstEntries(ValueType.SORTED_SET, 4000);
+    assertThat(findHeader().collectionId()).isGreaterThan(firstId);
+    checkEntries(
+        ValueType.SORTED_SET, new ArrayList<>(entries.subList(4000, 40_000)), new Random(1));
+  }
+
+  /** The mean size of the elements says nothing about the size of either run. */
+  @ParameterizedTest
+  @CsvSource({"24000, 3000, 16000, 80, true", "70000, 10, 1000, 40000, false"})
+  void trimsAListByTheCheaperMethod(
+      int removedCount, int removedBytes, int keptCount, int keptBytes, boolean rewritten) {
+    for (int[] run : new int[][] {{removedCount, removedBytes}, {keptCount, keptBytes}}) {
+      for (int count = 0; count < run[0]; count += 500) {
+        storeEntries(ValueType.LIST, Collections.nCopies(500, new Entry("x".repeat(run[1]), 0)));
+      }
+    }
+    long firstId = findHeader().collectionId();
+    removeFirstEntries(ValueType.LIST, removedCount);
+    assertThat(findHeader().count()).isEqualTo(keptCount);
+    assertThat(findHeader().collectionId() != firstId).isEqualTo(rewritten);
+  }
+
+  private void storeEntries(ValueType type, List<Entry> entries) {
+    var edit = new CollectionEdit(openCollection(type));
+    addEntries(edit, type, edit.source.getCount(), entries);
+    CollectionStore.applyEdit(keyspace, KEY, edit);
+  }
+
+  private void removeFirstEntries(ValueType type, int count) {
+    var removed = new IndexSet();
+    removed.addRange(0, count);
+    PagedHeader previous = findHeader();
+    keyspace.committed = Map.copyOf(keyspace.records);
+    CollectionStore.applyEdit(keyspace, KEY, new CollectionEdit(openCollection(type), removed));
+    finishOperation(previous);
+  }
+
+  private void runRandomEdits(ValueType type, int paddingBytes, long seed) {
     var random = new Random(seed);
     String padding = "m".repeat(paddingBytes);
     int maxCount = paddingBytes < 100 ? 60_000 : 2500;
@@ -178,19 +257,25 @@ class CollectionStoreTest {
       var writes = new PageWrites();
       writes.addChange(KEY, previous.encodeRecord(), keyspace.getRecord(KEY));
       // A partition drops the operation's changes of these pages.
-      keyspace
-          .records
-          .keySet()
-          .removeIf(key -> key.hasSuffix() && key.getSuffix()[0] == previous.collectionId());
+      Predicate<Key> replaced =
+          key ->
+              key.hasSuffix()
+                  && PageKeys.findCollection(key).collectionId == previous.collectionId();
+      keyspace.records.keySet().removeIf(replaced);
       keyspace.committed.forEach(
           (key, record) -> {
-            if (key.hasSuffix() && key.getSuffix()[0] == previous.collectionId()) {
+            if (replaced.test(key)) {
               keyspace.records.put(key, record);
             }
           });
       keyspace.records.putAll(writes.selectWrites(Map.of()));
       while (GarbageRow.deletePages(keyspace, GarbageRow.getKey(KEY, previous), 7) > 0) {}
     }
+    for (Key guardKey : keyspace.guardKeys) {
+      while (GarbageRow.deletePages(keyspace, guardKey, 7) > 0) {}
+    }
+    keyspace.guardKeys.clear();
+    keyspace.spillFile = null;
     keyspace.committed = Map.copyOf(keyspace.records);
   }
 
@@ -253,6 +338,48 @@ class CollectionStoreTest {
     final Set<Key> readKeys = new HashSet<>();
     Map<Key, byte[]> committed = Map.of();
     long replicatedBytes;
+    final List<Key> guardKeys = new ArrayList<>();
+    SpillFile spillFile;
+    int spilledRunCount;
+    long stagedBytes;
+    boolean mayCopyOnWrite = true;
+
+    @Override
+    public long countStagedBytes() {
+      return stagedBytes;
+    }
+
+    @Override
+    public boolean mayCopyOnWrite() {
+      return mayCopyOnWrite;
+    }
+
+    @Override
+    public SpillFile getSpillFile() {
+      if (spillFile == null) {
+        spillFile = new SpillFile(new SimulatedDisk(), () -> false);
+      }
+      return spillFile;
+    }
+
+    /** First checks that the guard deletes a random prefix of the pages, and nothing else. */
+    @Override
+    public void putSpilledPages(SpilledPages pages) {
+      int rowCount = records.size();
+      records.put(pages.getGuardKey(), pages.getGuardRecord());
+      putPages(pages, new Random(spilledRunCount++).nextInt(pages.getPageCount() + 1));
+      while (GarbageRow.deletePages(this, pages.getGuardKey(), 7) > 0) {}
+      assertThat(records.size()).isEqualTo(rowCount);
+      putPages(pages, pages.getPageCount());
+      guardKeys.add(pages.getGuardKey());
+    }
+
+    private void putPages(SpilledPages pages, int pageCount) {
+      for (int index = 0; index < pageCount; index++) {
+        Key key = pages.getPageKey(index);
+        assertThat(records.put(key, pages.findPage(key))).isNull();
+      }
+    }
 
     @Override
     public byte[] getRecord(Key key) {

@@ -10,10 +10,13 @@ import io.headwater.command.StagedKeyspace;
 import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.SpillFile;
+import io.headwater.keyspace.SpilledPages;
 import io.headwater.record.Key;
 import io.headwater.record.Records;
 import io.headwater.record.Slots;
 import io.headwater.record.Version;
+import io.headwater.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -58,6 +61,7 @@ final class MemoryService implements KeyValueService {
     boolean writable;
     boolean containsScript;
     long omittedKeyCount;
+    SpillFile spillFile;
 
     @Override
     public byte[] getRecord(Key key) {
@@ -99,6 +103,21 @@ final class MemoryService implements KeyValueService {
           .isTrue();
       if (records.remove(key) != null || !versions.containsKey(key)) {
         versions.put(key, new Version(1, ++sequence));
+      }
+    }
+
+    @Override
+    public SpillFile getSpillFile() {
+      if (spillFile == null) {
+        spillFile = new SpillFile(new SimulatedDisk(), () -> false);
+      }
+      return spillFile;
+    }
+
+    @Override
+    public void putSpilledPages(SpilledPages pages) {
+      for (int index = 0; index < pages.getPageCount(); index++) {
+        putRecord(pages.getPageKey(index), pages.findPage(pages.getPageKey(index)));
       }
     }
 
@@ -240,6 +259,7 @@ final class MemoryService implements KeyValueService {
     MemoryKeyspace keyspace =
         keyspaces.computeIfAbsent(submission.partition, _ -> new MemoryKeyspace());
     keyspace.declaredKeys = new HashSet<>(submission.operation.getKeys());
+    keyspace.spillFile = null;
     keyspace.writable = submission.write;
     keyspace.containsScript = submission.operation.containsScript();
     return keyspace;

@@ -196,6 +196,36 @@ class ValkeyDifferentialTest {
     assertThat(transitions).as("each type in both directions").hasSize(8);
   }
 
+  @Test
+  void repliesToWritesThatExceedOneLogEntryAsValkeyDoes() throws IOException {
+    var generator = new HugeCommands(1 + Long.getLong("differential.seed", 0));
+    try (TestServer server = new TestServer();
+        WireClient reference = new WireClient(valkey.port)) {
+      WireClient client = server.connectClient();
+      reference.callCommand("FLUSHALL");
+      List<List<String>> commands = new ArrayList<>(generator.createLoad());
+      commands.addAll(generator.createCommands());
+      for (List<String> command : commands) {
+        List<List<String>> batch = List.of(command);
+        assertThat(runCommands(client, batch).equals(runCommands(reference, batch)))
+            .as("%.100s", command.subList(0, Math.min(9, command.size())))
+            .isTrue();
+      }
+      for (String read : List.of("zrange k 0 -1 withscores", "hgetall k")) {
+        List<List<String>> reads = List.of(List.of(read.split(" ", -1)));
+        String rename = read.startsWith("z") ? "{k}z1" : "{k}h";
+        reference.callCommands("DEL k", "RENAME " + rename + " k");
+        client.callCommand("DEL k");
+        List<String> expected = runCommands(reference, reads);
+        copyDump(reference, client);
+        copyDump(client, reference);
+        copyDump(reference, client);
+        assertThat(runCommands(client, reads).equals(expected)).as(read).isTrue();
+      }
+      reference.callCommand("FLUSHALL");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void deliversMessagesAsValkeyDoes(int protocol) throws IOException {

@@ -116,16 +116,6 @@ class PagedCollectionTest {
   }
 
   @Test
-  void keepsASortedSetPackedWhosePagesWouldExceedOneWrite() {
-    var edit = new CollectionEdit(new PackedCollection(ValueType.SORTED_SET, null, null));
-    IntStream.range(0, 6000)
-        .forEach(index -> edit.addScoredMember(("m".repeat(2100) + index).getBytes(UTF_8), 0));
-    storeRecord("z", edit.createCollection().getRecord());
-    assertThat(sites.runTransaction("a", "ZADD z 1 new")).isEqualTo(":1");
-    assertThat(sites.runTransaction("a", "ZCARD z")).isEqualTo(":6001");
-  }
-
-  @Test
   void acceptsOnlyRemovalsOnAFullDisk() {
     addMembers("a", "z");
     sites.deployment.hosts.get("a-1").disk.setFreeBytes(1 << 20);

@@ -101,6 +101,10 @@ final class TakeoverScript {
 
   /** Returns null if the transaction has succeeded. */
   Failure tryTransaction(String site, ReplyWriter reply, String... commands) {
+    return deployment.awaitResult(submitTransaction(site, reply, commands));
+  }
+
+  CompletableFuture<Failure> submitTransaction(String site, ReplyWriter reply, String... commands) {
     List<Invocation> invocations = new ArrayList<>();
     for (String command : commands) {
       var arguments =
@@ -110,14 +114,13 @@ final class TakeoverScript {
                   .toArray(byte[][]::new));
       invocations.add(new Invocation(COMMANDS.resolveCommand(arguments), arguments));
     }
-    return deployment.awaitResult(
-        deployment.submitOperation(
-            getNode(site),
-            List.of(commands[0].split(" ", -1)[1]),
-            invocations.stream().anyMatch(Invocation::isWrite),
-            keyspace ->
-                invocations.forEach(
-                    invocation -> invocation.evaluateTask(keyspace, reply).commitChanges())));
+    return deployment.submitOperation(
+        getNode(site),
+        List.of(commands[0].split(" ", -1)[1]),
+        invocations.stream().anyMatch(Invocation::isWrite),
+        keyspace ->
+            invocations.forEach(
+                invocation -> invocation.evaluateTask(keyspace, reply).commitChanges()));
   }
 
   /** Returns the values of one atomic read, or an empty list if the site refuses it. */

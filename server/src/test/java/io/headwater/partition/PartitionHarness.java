@@ -100,6 +100,7 @@ public final class PartitionHarness {
               process.createBackgroundExecutor(),
               new HeapBudget(64 << 20, 4 << 20),
               new LeaderPermits(),
+              disk,
               () -> diskFull);
       var store = new EngineNodeStore(engine, RECORD_CACHE_BYTES, engine.getWriteBufferBytes());
       replica =

@@ -1,5 +1,6 @@
 package io.headwater.partition.leader;
 
+import io.headwater.collection.PageWrites;
 import io.headwater.partition.log.KeyMutation;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a leader's evaluated state on another thread, and remembers what each key was. The leader
- * reports its changes meanwhile, so validation reads only the keys that it has changed.
+ * reports its changes meanwhile, so validation reads only the keys that it has changed. Pages are
+ * not validated: whatever changes one that is reachable also changes its header.
  */
 public final class OptimisticReads implements KeyStates {
   /** Beyond this, only the slots of further keys are remembered. */
@@ -39,6 +41,7 @@ public final class OptimisticReads implements KeyStates {
   /** The slots of the keys that were read, but are not in {@link #firstResults}. */
   private final BitSet untrackedSlots = new BitSet();
 
+  private final Set<Key> ignoredKeys = new HashSet<>();
   private boolean outdated;
 
   OptimisticReads(
@@ -69,7 +72,19 @@ public final class OptimisticReads implements KeyStates {
     return metadata.orElse(null);
   }
 
+  /** Exempts {@code key}, which the operation itself is about to change, from validation. */
+  public synchronized void ignoreChanges(Key key) {
+    ignoredKeys.add(key);
+  }
+
+  private boolean isValidated(Key key) {
+    return !key.hasSuffix() || (PageWrites.isCounter(key) && !ignoredKeys.contains(key));
+  }
+
   private synchronized void beginRead(Key key) {
+    if (!isValidated(key)) {
+      return;
+    }
     lastKey = key;
     if (retainedBytes > MAX_RETAINED_BYTES) {
       untrackedSlots.set(Slots.computeSlot(key.getBytes()));
@@ -77,7 +92,9 @@ public final class OptimisticReads implements KeyStates {
   }
 
   private synchronized void recordRead(Key key, Optional<KeyMetadata> result) {
-    if (retainedBytes <= MAX_RETAINED_BYTES && firstResults.putIfAbsent(key, result) == null) {
+    if (isValidated(key)
+        && retainedBytes <= MAX_RETAINED_BYTES
+        && firstResults.putIfAbsent(key, result) == null) {
       retainedBytes += key.getBytes().length + ENTRY_OVERHEAD_BYTES;
     }
   }
@@ -85,6 +102,9 @@ public final class OptimisticReads implements KeyStates {
   /** Call this on the partition's scheduler, once other threads can read the change. */
   synchronized void recordChange(KeyMutation mutation) {
     Key key = mutation.key();
+    if (!isValidated(key)) {
+      return;
+    }
     if (Objects.equals(key, lastKey) || firstResults.containsKey(key)) {
       changedKeys.add(key);
     }

@@ -13,6 +13,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
 import io.headwater.runtime.RequestBudget;
+import io.headwater.wal.DiskFullException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Executes write operations with large inputs or a high cost on the read pool, so that the
  * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
  * order and the inputs unchanged. A node holds few such results at a time per {@link CostClass}.
+ * The spilled pages of a result are logged before it, while its slot still waits.
  */
 final class LargeOperations {
   static final int MIN_INPUT_BYTES = 1 << 20;
@@ -36,6 +38,8 @@ final class LargeOperations {
 
   private record LimitExceeded(CostClass nextClass) implements Outcome {}
 
+  private record Refusal(Failure failure) implements Outcome {}
+
   /**
    * An operation from its request for the permit of its cost class to the release of its result.
    */
@@ -44,6 +48,9 @@ final class LargeOperations {
     final CostClass costClass;
     boolean running;
     @Nullable OptimisticReads reads;
+    @Nullable PageSpooler spooler;
+
+    /** Set only while the operation is back in the pipeline. */
     @Nullable Result result;
 
     /** Whether expiries in its slot wait, so that they cannot outdate its result again. */
@@ -53,9 +60,16 @@ final class LargeOperations {
       this.operation = operation;
       this.costClass = costClass;
     }
+
+    boolean isOutdated() {
+      return !Objects.requireNonNull(reads).areCurrent()
+          || !Objects.requireNonNull(spooler).isCurrent();
+    }
   }
 
   private final PartitionLeader leader;
+  private final WriteObserver observer;
+  private final PageReclaimer reclaimer;
   private final Consumer<List<Operation>> resumeOperations;
 
   /** At most as many per cost class as that has permits. */
@@ -72,8 +86,14 @@ final class LargeOperations {
   private boolean aborted;
 
   /** {@code resumeOperations} gets the deferred operations back whenever an execution ends. */
-  LargeOperations(PartitionLeader leader, Consumer<List<Operation>> resumeOperations) {
+  LargeOperations(
+      PartitionLeader leader,
+      WriteObserver observer,
+      PageReclaimer reclaimer,
+      Consumer<List<Operation>> resumeOperations) {
     this.leader = leader;
+    this.observer = observer;
+    this.reclaimer = reclaimer;
     this.resumeOperations = resumeOperations;
   }
 
@@ -97,7 +117,7 @@ final class LargeOperations {
   boolean tryDefer(Operation operation) {
     Execution execution = findExecution(operation);
     if (execution != null) {
-      boolean outdated = !Objects.requireNonNull(execution.reads).areCurrent();
+      boolean outdated = execution.isOutdated();
       if (outdated) {
         execution.result = null;
         execution.repeated = true;
@@ -151,6 +171,32 @@ final class LargeOperations {
   @Nullable WriteKeyspace findResult(Operation operation) {
     Execution execution = findExecution(operation);
     return execution == null || execution.result == null ? null : execution.result.keyspace;
+  }
+
+  /** Takes {@code operation} if its result has spilled pages that are not logged yet. */
+  boolean tryLogSpilledPages(Operation operation) {
+    WriteKeyspace keyspace = findResult(operation);
+    if (keyspace == null) {
+      return false;
+    }
+    Execution execution = Objects.requireNonNull(findExecution(operation));
+    PageSpooler spooler = Objects.requireNonNull(execution.spooler);
+    if (!spooler.hasStartedLogging()) {
+      spooler.startLogging(keyspace, Objects.requireNonNull(execution.reads));
+    }
+    if (!spooler.hasUnreadPages()) {
+      return false;
+    }
+    execution.result = null;
+    blockSlots(operation);
+    logNextBatch(execution, spooler, keyspace);
+    return true;
+  }
+
+  /** See {@link PageSpooler#isGuard}. */
+  boolean isGuard(Key garbageRow) {
+    return executions.stream()
+        .anyMatch(execution -> execution.spooler != null && execution.spooler.isGuard(garbageRow));
   }
 
   /** Call this once {@code operation} has been proposed or has failed. It may resume others. */
@@ -226,6 +272,10 @@ final class LargeOperations {
       leader.getPendingState().closeReads(execution.reads);
       execution.reads = null;
     }
+    if (execution.spooler != null) {
+      execution.spooler.releaseFile();
+      execution.spooler = null;
+    }
     getPermit(execution.costClass).releasePermit(execution);
   }
 
@@ -272,25 +322,29 @@ final class LargeOperations {
     execution.running = true;
     OptimisticReads reads = leader.getPendingState().openReads();
     execution.reads = reads;
+    var spooler = new PageSpooler(leader, observer.mayCopyOnWrite());
+    execution.spooler = spooler;
     ReplicaView replica = leader.getReplica();
     replica
         .getContext()
         .readExecutor()
         .execute(
             () -> {
-              Outcome outcome = executeOperation(execution.operation, execution.costClass, reads);
+              Outcome outcome =
+                  executeOperation(execution.operation, execution.costClass, reads, spooler);
               replica.getScheduler().execute(() -> finishExecution(execution, outcome));
             });
   }
 
   private Outcome executeOperation(
-      Operation operation, CostClass costClass, OptimisticReads reads) {
+      Operation operation, CostClass costClass, OptimisticReads reads, PageSpooler spooler) {
     var keyspace =
         new WriteKeyspace(
             leader,
             reads,
             leader.getReplica().getContext().clock().getWallTimeMillis(),
-            costClass.isTimeSliced(operation));
+            costClass.isTimeSliced(operation),
+            spooler);
     try {
       costClass.runRequest(
           () -> {
@@ -304,9 +358,52 @@ final class LargeOperations {
       return new Result(keyspace);
     } catch (TimeSliceException | RequestBudget.RefusedException cause) {
       return new LimitExceeded(costClass.selectNextClass(cause instanceof TimeSliceException));
+    } catch (DiskFullException _) {
+      return new Refusal(Failure.DISK_FULL);
     } catch (RuntimeException _) {
       // The partition's scheduler repeats the operation, and handles the exception if it recurs.
       return new Result(null);
+    }
+  }
+
+  private void logNextBatch(Execution execution, PageSpooler spooler, WriteKeyspace keyspace) {
+    if (aborted) {
+      return;
+    } else if (!spooler.hasUnreadPages()) {
+      finishExecution(execution, new Result(keyspace));
+      return;
+    }
+    execution.running = true;
+    ReplicaView replica = leader.getReplica();
+    replica
+        .getContext()
+        .readExecutor()
+        .execute(
+            () -> {
+              Failure failure = spooler.readBatch();
+              replica
+                  .getScheduler()
+                  .execute(() -> proposeBatch(execution, spooler, keyspace, failure));
+            });
+  }
+
+  private void proposeBatch(
+      Execution execution,
+      PageSpooler spooler,
+      WriteKeyspace keyspace,
+      @Nullable Failure readFailure) {
+    execution.running = false;
+    if (aborted || execution.isOutdated()) {
+      finishExecution(execution, new Result(null));
+      return;
+    }
+    Failure failure = readFailure != null ? readFailure : leader.getWriteFailure();
+    failure = failure != null ? failure : keyspace.checkLimits();
+    if (failure != null) {
+      finishExecution(execution, new Refusal(failure));
+    } else {
+      reclaimer.addCreatedPages(
+          spooler.proposeBatch(() -> logNextBatch(execution, spooler, keyspace)));
     }
   }
 
@@ -321,6 +418,11 @@ final class LargeOperations {
       case LimitExceeded(CostClass nextClass) -> {
         requiredClasses.put(execution.operation, nextClass);
         removeExecution(execution);
+      }
+      case Refusal(Failure failure) -> {
+        execution.operation.onFailure(failure);
+        releaseResult(execution.operation);
+        return;
       }
     }
     deferred.addFirst(execution.operation);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Deletes the pages of a source partition's {@link GarbageRow}s. A write that creates pages is
@@ -26,14 +27,20 @@ final class PageReclaimer {
 
   private final PartitionLeader leader;
   private final Consumer<Operation> priorityPipeline;
+  private final Predicate<Key> guards;
   private final LeaderPermit permit;
   private boolean batchInFlight;
 
   /** The created pages for which no delete is submitted yet. */
   private long duePageCount;
 
-  /** Operations enter {@code priorityPipeline} ahead of the waiting writes. */
-  PageReclaimer(PartitionLeader leader, Consumer<Operation> priorityPipeline) {
+  /**
+   * Operations enter {@code priorityPipeline} ahead of the waiting writes. {@code guards} matches
+   * the rows whose pages a write is still logging.
+   */
+  PageReclaimer(
+      PartitionLeader leader, Consumer<Operation> priorityPipeline, Predicate<Key> guards) {
+    this.guards = guards;
     this.leader = leader;
     this.priorityPipeline = priorityPipeline;
     this.permit = leader.getReplica().getContext().permits().pageBacklog;
@@ -71,7 +78,7 @@ final class PageReclaimer {
     }
   }
 
-  /** Skips the rows that an unapplied entry has deleted. */
+  /** Skips guards, and the rows that an unapplied entry has deleted. */
   private List<Key> findRows() {
     List<Key> rows = new ArrayList<>();
     PendingState pending = leader.getPendingState();
@@ -82,8 +89,9 @@ final class PageReclaimer {
             new ExpiryPosition(0, null),
             0,
             (key, _) -> {
-              if (!pending.getUnappliedChanges().containsKey(key)
-                  || pending.getRecordBytes(key) > 0) {
+              if (!guards.test(key)
+                  && (!pending.getUnappliedChanges().containsKey(key)
+                      || pending.getRecordBytes(key) > 0)) {
                 rows.add(key);
               }
               return rows.size() < MAX_BATCH_ROWS;

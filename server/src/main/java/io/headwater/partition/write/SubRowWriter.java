@@ -19,12 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SubRowWriter {
   private final PartitionLeader leader;
+  private final boolean deletesGarbage;
   private @Nullable PageWrites pageWrites;
   private @Nullable Map<Key, byte @Nullable []> subRows;
   private int createdRowCount;
 
   public SubRowWriter(PartitionLeader leader) {
+    this(leader, false);
+  }
+
+  /** With {@code deletesGarbage}, it also writes the sub-rows of collections without a header. */
+  SubRowWriter(PartitionLeader leader, boolean deletesGarbage) {
     this.leader = leader;
+    this.deletesGarbage = deletesGarbage;
   }
 
   /**
@@ -54,6 +61,9 @@ public final class SubRowWriter {
     PendingState pending = leader.getPendingState();
     Map<Key, byte @Nullable []> writes =
         getPageWrites().selectWrites(subRows == null ? Map.of() : subRows);
+    if (deletesGarbage && subRows != null) {
+      writes.putAll(subRows);
+    }
     if (writes.containsValue(null)) {
       pending.prefetchKeys(new KeyReads(List.of(), List.copyOf(writes.keySet())));
     }

@@ -1,8 +1,14 @@
 package io.headwater.partition.write;
 
+import io.headwater.collection.PageWrites;
 import io.headwater.collection.PagedHeader;
 import io.headwater.keyspace.Failure;
+import io.headwater.keyspace.KeyValueService;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.Operation;
+import io.headwater.keyspace.SpillFile;
+import io.headwater.keyspace.SpilledPages;
+import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WriteSet;
 import io.headwater.partition.leader.KeyStates;
 import io.headwater.partition.leader.PartitionLeader;
@@ -30,6 +36,10 @@ final class WriteKeyspace implements Keyspace {
   private final KeyStates states;
   private final long timeMillis;
   private final boolean timeSliced;
+
+  /** Null on the partition's scheduler. */
+  private final @Nullable PageSpooler spooler;
+
   private final WriteSet writes = new WriteSet();
 
   /** The index in {@link #writes} of each key that is deleted because it has expired. */
@@ -43,6 +53,16 @@ final class WriteKeyspace implements Keyspace {
   private UnappliedChanges.@Nullable PendingEntry entry;
 
   WriteKeyspace(PartitionLeader leader, KeyStates states, long timeMillis, boolean timeSliced) {
+    this(leader, states, timeMillis, timeSliced, null);
+  }
+
+  WriteKeyspace(
+      PartitionLeader leader,
+      KeyStates states,
+      long timeMillis,
+      boolean timeSliced,
+      @Nullable PageSpooler spooler) {
+    this.spooler = spooler;
     this.leader = leader;
     this.states = states;
     this.timeMillis = timeMillis;
@@ -54,6 +74,10 @@ final class WriteKeyspace implements Keyspace {
     recordAccess(key);
     if (writes.containsKey(key)) {
       return writes.getRecord(key);
+    }
+    byte[] spilled = writes.findSpilledPage(key);
+    if (spilled != null) {
+      return spilled;
     }
     KeyState state = states.getKeyState(key);
     return state == null || deleteIfExpired(key, state.metadata()) ? null : state.record();
@@ -133,6 +157,37 @@ final class WriteKeyspace implements Keyspace {
   }
 
   @Override
+  public long countStagedBytes() {
+    return writes.getByteCount();
+  }
+
+  @Override
+  public int countStagedKeys() {
+    return writes.getKeyCount();
+  }
+
+  @Override
+  public SpillFile getSpillFile() {
+    if (spooler != null) {
+      return spooler.getFile();
+    }
+    throw timeSliced
+        ? new TimeSliceException()
+        : new IllegalStateException("a write that needs a spill file has failed on the read pool");
+  }
+
+  @Override
+  public void putSpilledPages(SpilledPages pages) {
+    writes.putSpilledPages(pages);
+  }
+
+  /** On the partition's scheduler, {@link #getSpillFile} leaves the decision to the next run. */
+  @Override
+  public boolean mayCopyOnWrite() {
+    return spooler == null || spooler.mayCopyOnWrite;
+  }
+
+  @Override
   public void recordFlush() {
     writes.recordFlush();
   }
@@ -185,6 +240,20 @@ final class WriteKeyspace implements Keyspace {
     return writes.getByteCount();
   }
 
+  /** Returns the spilled pages of the collections that the operation leaves at some key. */
+  List<SpilledPages> findLivePages() {
+    if (writes.getSpilledPages().isEmpty()) {
+      return List.of();
+    }
+    var headers = new PageWrites();
+    writes
+        .getRecords()
+        .forEach((key, record) -> headers.addChange(key, null, key.hasSuffix() ? null : record));
+    return writes.getSpilledPages().stream()
+        .filter(pages -> headers.isLive(pages.getGuardKey()))
+        .toList();
+  }
+
   /** Returns why the staged changes cannot be stored, or null if they can. */
   @Nullable Failure checkLimits() {
     if (writes.exceedsByteLimit() || writes.exceedsKeyLimit(/* countingConfirmedKeys= */ true)) {
@@ -200,8 +269,11 @@ final class WriteKeyspace implements Keyspace {
    * only the headers show their size.
    */
   private boolean needsDiskSpace() {
-    long pagedBytes = 0;
-    long freedRowBytes = 0;
+    long pagedBytes = findLivePages().stream().mapToLong(SpilledPages::getByteCount).sum();
+    if (pagedBytes > KeyValueService.MAX_OPERATION_BYTES_WITH_PAGES) {
+      return true;
+    }
+    long freedRowBytes = -pagedBytes;
     long freedEntryBytes = 0;
     for (Map.Entry<Key, byte @Nullable []> staged : writes.getRecords().entrySet()) {
       Key key = staged.getKey();
@@ -245,15 +317,17 @@ final class WriteKeyspace implements Keyspace {
   void encodeChanges() {
     Map<Key, byte @Nullable []> encoded = new HashMap<>();
     writes.getRecords().forEach((key, record) -> encoded.put(key, states.encodeDelta(key, record)));
+    // A PageSpooler changes the counter before these deltas apply.
+    encoded.keySet().removeIf(PageWrites::isCounter);
     deltas = encoded;
   }
 
   /** Adds the staged changes to the leader's entry. */
-  void writeChanges(WriteObserver observer, boolean atomic) {
+  void writeChanges(WriteObserver observer, Operation operation) {
     entry = leader.getEntryBuilder().getPendingEntry();
     // A change can depend on a key that the operation has only read, or has left unchanged.
-    boolean transactional = atomic && accessesSeveralKeys;
-    var subRows = new SubRowWriter(leader);
+    boolean transactional = operation.isAtomic() && accessesSeveralKeys;
+    var subRows = new SubRowWriter(leader, /* deletesGarbage= */ operation instanceof Deletion);
     writes
         .getRecords()
         .forEach(

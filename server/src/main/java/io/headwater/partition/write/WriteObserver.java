@@ -16,4 +16,9 @@ public interface WriteObserver {
   default boolean mayMarkExpiry() {
     return false;
   }
+
+  /** See {@link io.headwater.keyspace.Keyspace#mayCopyOnWrite}; both need the same version. */
+  default boolean mayCopyOnWrite() {
+    return mayMarkExpiry();
+  }
 }

@@ -64,14 +64,20 @@ public final class WritePipeline {
     this.memory = new EntryReservation(leader, this::resumeProposals);
     this.expirer =
         new KeyExpirer(leader, batch -> submitOperations(List.of(batch)), this::submitFirst);
-    this.reclaimer = new PageReclaimer(leader, this::submitFirst);
+    this.reclaimer = new PageReclaimer(leader, this::submitFirst, this::isGuard);
     this.largeOperations =
         new LargeOperations(
             leader,
+            observer,
+            reclaimer,
             operations -> {
               operations.reversed().forEach(waitingOperations::addFirst);
               scheduleProposal();
             });
+  }
+
+  private boolean isGuard(Key garbageRow) {
+    return largeOperations.isGuard(garbageRow);
   }
 
   public void submitOperations(List<? extends Operation> operations) {
@@ -272,11 +278,15 @@ public final class WritePipeline {
         repeatAfterExpiry(expiredKeys);
         break;
       }
+      if (failure == null && largeOperations.tryLogSpilledPages(operation)) {
+        waitingOperations.remove();
+        continue;
+      }
       if (failure != null) {
         waitingOperations.remove().onFailure(failure);
       } else if (memory.tryReserve(keyspace.getChangeCount(), byteCount)) {
         Version startPosition = leader.getPendingState().getState().position();
-        keyspace.writeChanges(observer, operation.isAtomic());
+        keyspace.writeChanges(observer, operation);
         Version position = leader.getPendingState().getState().position();
         if (position.equals(startPosition)) {
           leader.recordUnchangedWrite();

@@ -2,6 +2,8 @@ package io.headwater.replication.synchronous;
 
 import io.headwater.config.SynchronousKeys;
 import io.headwater.keyspace.Keyspace;
+import io.headwater.keyspace.SpillFile;
+import io.headwater.keyspace.SpilledPages;
 import io.headwater.record.Key;
 import io.headwater.record.SlotGroups;
 import io.headwater.record.Version;
@@ -93,6 +95,31 @@ final class ObservedKeyspace implements Keyspace {
   @Override
   public void checkSlotAccess(Key key) {
     delegate.checkSlotAccess(key);
+  }
+
+  @Override
+  public long countStagedBytes() {
+    return delegate.countStagedBytes();
+  }
+
+  @Override
+  public int countStagedKeys() {
+    return delegate.countStagedKeys();
+  }
+
+  @Override
+  public SpillFile getSpillFile() {
+    return delegate.getSpillFile();
+  }
+
+  @Override
+  public void putSpilledPages(SpilledPages pages) {
+    delegate.putSpilledPages(pages);
+  }
+
+  @Override
+  public boolean mayCopyOnWrite() {
+    return delegate.mayCopyOnWrite();
   }
 
   @Override
