@@ -25,10 +25,11 @@ recovering too, which covers empty disks and new sites.
 
 ## Recovery from a leader
 
-A recovering replica stores entries and serves reads, but counts toward no election, commit or
+A recovering replica counts toward no election, commit or
 ReadIndex majority. It reports a random recovery identifier. On seeing a new one, the leader resets
 that replica's match index and **appends an entry**. Once the entry is committed without the
 replica and synced on it, the replica is current, and records the leader as its vote in this term.
+It gets no entries [before that commit](../bugs/721-second-unreadable-log.md#two-followers-beside-a-running-leader).
 
 Confirming the leader with only a heartbeat round, the obvious design, is wrong with five voters:
 

@@ -18,6 +18,8 @@ final class FollowerProgress {
   private static final long MAX_APPEND_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 20;
 
+  private static final long NO_BARRIER = Long.MAX_VALUE;
+
   private record SentAppend(long lastIndex, long byteCount, long excessBytes) {}
 
   final int nodeId;
@@ -86,13 +88,17 @@ final class FollowerProgress {
     paused = response.paused();
     appliedIndex = response.appliedIndex();
     if (response.recoveryId() != recoveryId && response.recoveryId() != 0) {
-      // Committing a new entry without the follower confirms this leadership, and also defeats
-      // any candidate that still holds a vote which the follower has forgotten.
       matchIndex = 0;
       leadershipConfirmed = false;
-      barrierIndex = leader.appendRecoveryEntry(List.of(nodeId));
+      barrierIndex = NO_BARRIER;
     }
     recoveryId = response.recoveryId();
+    // Committing a new entry without the follower confirms this leadership, and also defeats any
+    // candidate that still holds a vote which the follower has forgotten. The entry outdates the
+    // follower's former log, so it is appended only if the other voters can commit it.
+    if (recoveryId != 0 && barrierIndex == NO_BARRIER && leader.hasCountedQuorum()) {
+      barrierIndex = leader.appendRecoveryEntry(List.of(nodeId));
+    }
     LogPosition position = response.position();
     if (response.accepted() && position.index() <= log.getLastIndex()) {
       acknowledgeEntries(response.durableIndex());
@@ -124,10 +130,15 @@ final class FollowerProgress {
     }
   }
 
+  /**
+   * A recovering follower gets no entry and no snapshot before it counts toward a quorum. They would
+   * replace its suspended log and its state, which the group needs if this leader has no quorum.
+   */
   void sendEntries() {
     long windowBytes = replica.context.getGroupWindowBytes();
     long maxBytes = Math.min(windowBytes, MAX_APPEND_BYTES);
     while (!probing
+        && countsTowardQuorum()
         && !reading
         && !throttled
         && !(paused && nextIndex <= replica.getCommitIndex())
@@ -162,6 +173,7 @@ final class FollowerProgress {
     reading = false;
     if (replica.hasRole(leader)
         && !probing
+        && countsTowardQuorum()
         && nextIndex > retainedLog.getBaseIndex()
         && !entries.isEmpty()
         && entries.getFirst().index() == nextIndex) {
@@ -252,7 +264,7 @@ final class FollowerProgress {
   }
 
   boolean needsSnapshot() {
-    return hasRespondedRecently() && (!stateValid || isBehindLog());
+    return hasRespondedRecently() && countsTowardQuorum() && (!stateValid || isBehindLog());
   }
 
   private boolean hasRespondedRecently() {

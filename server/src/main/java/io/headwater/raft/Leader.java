@@ -307,6 +307,16 @@ final class Leader implements Role {
     return follower == null || (follower.isResponsive() && follower.countsTowardQuorum());
   }
 
+  /** Returns whether a quorum remains without the followers whose recovery is unconfirmed. */
+  boolean hasCountedQuorum() {
+    return Memberships.hasQuorum(
+        replica.getMembership(),
+        nodeId -> {
+          FollowerProgress follower = findFollower(nodeId);
+          return follower == null || follower.countsTowardQuorum();
+        });
+  }
+
   private void stepDown(String cause) {
     LOGGER.warn("{} stops leading in term {}: {}", replica, term, cause);
     replica.setRole(new Role.Leaderless());

@@ -77,15 +77,48 @@ class UnreadableLogTest {
     site.waitUntilConverged();
   }
 
-  /** The leader reaches both followers before it notices that it has no majority. */
+  /** The leader can reach the followers before it notices that it has no majority. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void transientErrorOnMostFollowersOfARunningLeaderNeedsNoOverride(long seed) {
+    int nodeCount = seed % 2 == 0 ? 3 : 5;
+    var site =
+        SimulatedSite.startSite(
+            seed, seed % 4 < 2 ? RaftConfig.DEFAULT : SimulatedSite.TINY_CONFIG, nodeCount, 1);
+    var random = site.simulator.getRandom();
+    site.commitEntries(0, 50);
+    SimulatedNode leader = site.findLeader(0);
+    List<SimulatedNode> followers =
+        site.nodes.stream()
+            .filter(node -> node.nodeId != leader.nodeId)
+            .limit(random.nextInt(nodeCount / 2 + 1, nodeCount))
+            .toList();
+    followers.forEach(SimulatedNode::kill);
+    for (SimulatedNode node : followers) {
+      site.propose(leader, 0, 100);
+      site.simulator.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(9))));
+      makeAllSegmentsUnreadable(node);
+      startSupervised(site, node, new ArrayList<>());
+    }
+    site.simulator.runFor(LONG_WAIT);
+
+    followers.forEach(node -> node.data.disk().setAccessHook((_, _) -> {}));
+    site.simulator.runFor(LONG_WAIT);
+
+    assertThat(site.findLeader(0)).as("leader").isNotNull();
+    site.commitEntries(0, 1);
+    site.waitUntilConverged();
+  }
+
+  /** Without their high-water marks, the restored logs look like older copies. */
   @Test
-  void transientErrorOnBothFollowersOfARunningLeaderNeedsNoOverride() {
+  void transientErrorAfterARebootOfBothFollowersNeedsNoOverride() {
     var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 1);
     site.commitEntries(0, 50);
-    int leaderNodeId = site.findLeader(0).nodeId;
+    SimulatedNode leader = site.findLeader(0);
     List<SimulatedNode> followers =
-        site.nodes.stream().filter(node -> node.nodeId != leaderNodeId).toList();
-    followers.forEach(SimulatedNode::kill);
+        site.nodes.stream().filter(node -> node.nodeId != leader.nodeId).toList();
+    followers.forEach(SimulatedNode::losePower);
     for (SimulatedNode node : followers) {
       makeAllSegmentsUnreadable(node);
       startSupervised(site, node, new ArrayList<>());
@@ -96,6 +129,9 @@ class UnreadableLogTest {
     site.simulator.runFor(LONG_WAIT);
 
     assertStillFails(721, "leader", () -> assertThat(site.findLeader(0)).as("leader").isNotNull());
+    var _ = leader.host.overrideRecovery();
+    site.commitEntries(0, 1);
+    site.waitUntilConverged();
   }
 
   @Test
