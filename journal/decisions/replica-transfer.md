@@ -39,7 +39,7 @@ A finished leaf raises its version, so an interrupted update resumes, also under
 
 The files are copied instead in these cases:
 
-- A sample finds over a quarter of the bytes changed, or a changed value or queue row exceeds 2 MiB.
+- A sample finds over a quarter of the bytes changed.
 - The receiver lacks a key below its leaf's version, as when it stopped during a fullsync. In a simulation that always chose
   differences, that ended 8 of 109 updates.
 - The receiver restarts during the update. Its store then has no header, and opens empty.

@@ -48,6 +48,11 @@ record StoreSnapshotReader(Export export, Consumer<String> damageListener)
   }
 
   @Override
+  public boolean isNextChunkLarge() {
+    return export.exporter().isNextChunkLarge();
+  }
+
+  @Override
   public byte @Nullable [] readChunk() {
     try {
       return export.exporter().readChunk();

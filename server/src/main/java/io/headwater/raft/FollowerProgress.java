@@ -131,8 +131,9 @@ final class FollowerProgress {
   }
 
   /**
-   * A recovering follower gets no entry and no snapshot before it counts toward a quorum. They would
-   * replace its suspended log and its state, which the group needs if this leader has no quorum.
+   * A recovering follower gets no entry and no snapshot before it counts toward a quorum. They
+   * would replace its suspended log and its state, which the group needs if this leader has no
+   * quorum.
    */
   void sendEntries() {
     long windowBytes = replica.context.getGroupWindowBytes();

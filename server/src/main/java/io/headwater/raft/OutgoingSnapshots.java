@@ -55,6 +55,12 @@ final class OutgoingSnapshots {
     return permits.availablePermits() == HostContext.MAX_SNAPSHOT_TRANSFERS;
   }
 
+  /** Both ends hold at most one large chunk for each other, whatever the number of transfers. */
+  boolean holdsLargeChunk(int receiverNodeId) {
+    return senders.stream()
+        .anyMatch(sender -> sender.followerNodeId == receiverNodeId && sender.holdsLargeChunk());
+  }
+
   boolean isNodeStalled(int nodeId) {
     return stalledNodeIds.contains(nodeId);
   }

@@ -49,6 +49,11 @@ final class SnapshotSender {
 
   private boolean throttled;
   private boolean lastChunkSent;
+  private boolean nextChunkLarge;
+
+  /** The sequence of the last large chunk whose read has started, or -1. */
+  private long largeChunkSequence = -1;
+
   private boolean closed;
 
   SnapshotSender(GroupReplica replica, int followerNodeId, boolean behindLog) {
@@ -105,6 +110,14 @@ final class SnapshotSender {
     } else if (silentTicks % Ticks.SNAPSHOT_POLL_INTERVAL == 0) {
       sendOffer();
     }
+    if (nextChunkLarge) {
+      readNextChunk();
+    }
+  }
+
+  /** Returns whether a large chunk is being read, or awaits its installation. */
+  boolean holdsLargeChunk() {
+    return !closed && largeChunkSequence >= sentCount - uninstalledChunks.size();
   }
 
   private void sendOffer() {
@@ -152,8 +165,12 @@ final class SnapshotSender {
         || throttled
         || token == null
         || lastChunkSent
-        || uninstalledChunks.size() >= WINDOW_CHUNKS) {
+        || uninstalledChunks.size() >= WINDOW_CHUNKS
+        || (nextChunkLarge && context.outgoingSnapshots.holdsLargeChunk(followerNodeId))) {
       return;
+    }
+    if (nextChunkLarge) {
+      largeChunkSequence = sentCount;
     }
     readerBusy = true;
     boolean firstChunk = sentCount == 0;
@@ -165,7 +182,8 @@ final class SnapshotSender {
             }
             int divisor = source.isCopyingFiles() ? FILE_COST_DIVISOR : 1;
             byte[] data = source.readChunk();
-            context.scheduler.execute(() -> sendChunk(data));
+            boolean nextLarge = source.isNextChunkLarge();
+            context.scheduler.execute(() -> sendChunk(data, nextLarge));
             return data == null ? 0 : Math.ceilDiv(data.length, divisor);
           } catch (RuntimeException exception) {
             context.scheduler.execute(() -> handleReadFailure(exception));
@@ -174,7 +192,8 @@ final class SnapshotSender {
         });
   }
 
-  private void sendChunk(byte @Nullable [] data) {
+  private void sendChunk(byte @Nullable [] data, boolean nextLarge) {
+    nextChunkLarge = nextLarge;
     if (!closed) {
       var chunk = new SnapshotChunk(transferId, sentCount++, data);
       lastChunkSent = data == null;

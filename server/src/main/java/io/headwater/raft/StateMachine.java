@@ -38,7 +38,12 @@ public interface StateMachine {
       return false;
     }
 
-    /** Returns the next chunk, of about 1 MiB, or null after the last. */
+    /** Returns whether the next chunk has several megabytes. The first one must not. */
+    default boolean isNextChunkLarge() {
+      return false;
+    }
+
+    /** Returns the next chunk, usually of about 1 MiB, or null after the last. */
     byte @Nullable [] readChunk();
 
     @Override

@@ -17,6 +17,11 @@ final class AdaptiveRateLimiter {
   private static final long MAX_BURST_NANOS = 10_000_000;
   private static final long MAX_ADVANCE_NANOS = 2 * MAX_BURST_NANOS;
 
+  /** How far the work may count as ahead of the minimum rate, and as behind it. */
+  private static final long MAX_LEAD_NANOS = 1_000_000_000;
+
+  private static final long MAX_LAG_NANOS = 100_000_000;
+
   /** The factors of one adjustment, if requests are fast, slow or very slow. */
   private record Factors(double fast, double slow, double verySlow) {}
 
@@ -51,6 +56,10 @@ final class AdaptiveRateLimiter {
   private double measuredBytesPerSecond;
   private double meanTaskBytes;
   private long nextStartNanos;
+
+  /** When the finished tasks would have ended at the minimum rate. */
+  private long minRateEndNanos;
+
   private long periodStartNanos;
   private long periodBytes;
   private long periodCount;
@@ -62,6 +71,7 @@ final class AdaptiveRateLimiter {
     this.clock = clock;
     bytesPerSecond = (double) limits.maxBytesPerSecond();
     nextStartNanos = clock.getNanoTime();
+    minRateEndNanos = nextStartNanos;
     periodStartNanos = nextStartNanos;
   }
 
@@ -90,6 +100,11 @@ final class AdaptiveRateLimiter {
    */
   synchronized void finishTask(long advanceNanos, long byteCount) {
     periodBytes += byteCount;
+    long nowNanos = clock.getNanoTime();
+    long leadNanos =
+        Math.max(minRateEndNanos - nowNanos, -MAX_LAG_NANOS)
+            + (long) (byteCount * 1e9 / getMinBytesPerSecond());
+    minRateEndNanos = nowNanos + Math.min(leadNanos, MAX_LEAD_NANOS);
     delayNextStart((long) (byteCount * 1e9 / bytesPerSecond) - advanceNanos);
     if (byteCount > 0) {
       meanTaskBytes += (byteCount - meanTaskBytes) / 8;
@@ -102,6 +117,11 @@ final class AdaptiveRateLimiter {
 
   synchronized long getBytesPerSecond() {
     return (long) bytesPerSecond;
+  }
+
+  /** Returns the time until all tasks together fall below the minimum rate; zero or less if so. */
+  synchronized long getMinRateLeadNanos() {
+    return minRateEndNanos - clock.getNanoTime();
   }
 
   /** Returns whether requests are slow, and take over twice the target. */

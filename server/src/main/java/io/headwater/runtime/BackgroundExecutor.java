@@ -12,8 +12,8 @@ public interface BackgroundExecutor {
   void submit(LongSupplier task);
 
   /**
-   * Like {@link #submit}, for work that may slow down almost to a stop while other tasks read or
-   * requests are slow.
+   * Like {@link #submit}, for work that gets only what other tasks leave of the minimum rate while
+   * they read or requests are slow.
    */
   default void submitDeferrable(LongSupplier task) {
     submit(task);

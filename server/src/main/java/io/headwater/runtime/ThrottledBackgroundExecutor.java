@@ -6,7 +6,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,7 +39,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
 
   /**
    * While other tasks have read within this period, or foreground reads are slow, one deferrable
-   * task starts per period.
+   * task starts per period, and as many more as the minimum rate needs.
    */
   private static final long DEFERRAL_NANOS = 200_000_000;
 
@@ -52,7 +51,7 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
           Thread.ofPlatform().name("background-timer").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final Consumer<Throwable> fatalErrorHandler;
-  private final AtomicLong lastDeferredStartNanos = new AtomicLong(System.nanoTime());
+  private volatile long lastDeferredStartNanos = System.nanoTime();
   private volatile long lastReadNanos = System.nanoTime() - DEFERRAL_NANOS;
 
   /**
@@ -112,10 +111,14 @@ public final class ThrottledBackgroundExecutor implements BackgroundExecutor, Au
       enqueueTask(task);
       return;
     }
-    long startNanos =
-        lastDeferredStartNanos.updateAndGet(
-            lastNanos -> Math.max(lastNanos, nowNanos) + DEFERRAL_NANOS);
-    var _ = timer.schedule(() -> enqueueTask(task), startNanos - nowNanos, TimeUnit.NANOSECONDS);
+    long delayNanos =
+        Math.min(lastDeferredStartNanos + DEFERRAL_NANOS - nowNanos, limiter.getMinRateLeadNanos());
+    if (delayNanos > 0) {
+      var _ = timer.schedule(() -> submitDeferrable(task), delayNanos, TimeUnit.NANOSECONDS);
+    } else {
+      lastDeferredStartNanos = nowNanos;
+      enqueueTask(task);
+    }
   }
 
   /** Returns the current rate limit. */

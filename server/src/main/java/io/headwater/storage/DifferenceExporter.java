@@ -6,6 +6,7 @@ import io.headwater.hashtree.TreeSummary;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DifferenceFormat.ChunkType;
 import io.headwater.storage.recent.RecentChanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -33,8 +34,8 @@ final class DifferenceExporter implements DatabaseExporter {
 
   private static final int CHUNK_BYTES = 512 << 10;
 
-  /** Only a file copy splits a value, so that its memory does not depend on the value's size. */
-  private static final int MAX_VALUE_BYTES = 2 << 20;
+  /** A larger value gets a chunk of its own, which {@link #isNextChunkLarge} announces. */
+  private static final int MAX_SHARED_VALUE_BYTES = 2 << 20;
 
   private static final int SAMPLE_KEY_COUNT = 8192;
 
@@ -59,6 +60,9 @@ final class DifferenceExporter implements DatabaseExporter {
   private boolean keysSent;
   private boolean finished;
   private long chunkCount;
+
+  /** The size of the value with which the next chunk starts, if it is large; otherwise 0. */
+  private int largeValueBytes;
 
   /** {@code spaceCheck} precedes each chunk, and may throw. */
   DifferenceExporter(
@@ -89,12 +93,19 @@ final class DifferenceExporter implements DatabaseExporter {
     if (finished) {
       return null;
     }
-    ByteWriter chunk = chunkCount == 0 && isMostlyChanged(view) ? null : encodeChunk(view);
-    if (chunk == null) {
+    ByteWriter chunk;
+    if (chunkCount == 0 && isMostlyChanged(view)) {
       closeRows();
       chunk = new ByteWriter().writeEnum(ChunkType.FILES);
+    } else {
+      chunk = encodeChunk(view);
     }
     return RowChecksums.appendChecksum(DifferenceFormat.encodeChecksumKey(chunkCount++), chunk);
+  }
+
+  @Override
+  public boolean isNextChunkLarge() {
+    return largeValueBytes > 0;
   }
 
   @Override
@@ -143,8 +154,15 @@ final class DifferenceExporter implements DatabaseExporter {
     return changedBytes > MAX_CHANGED_SHARE * totalBytes;
   }
 
-  /** Returns null if the chunk would hold a value above {@link #MAX_VALUE_BYTES}. */
-  private @Nullable ByteWriter encodeChunk(EngineView view) {
+  /** Returns whether a value of {@code valueBytes} is large, and must wait for the next chunk. */
+  private boolean deferLargeValue(int valueBytes) {
+    boolean deferred = valueBytes > MAX_SHARED_VALUE_BYTES && !isNextChunkLarge();
+    largeValueBytes = deferred ? valueBytes : 0;
+    return deferred;
+  }
+
+  private ByteWriter encodeChunk(EngineView view) {
+    RequestBudget.getCurrent().reserveBytes(largeValueBytes);
     if (!keysSent) {
       return encodeKeys(view);
     }
@@ -158,7 +176,7 @@ final class DifferenceExporter implements DatabaseExporter {
     return chunk;
   }
 
-  private @Nullable ByteWriter encodeKeys(EngineView view) {
+  private ByteWriter encodeKeys(EngineView view) {
     var fingerprints = new LongArrayList();
     List<ChangedKey> changedKeys = new ArrayList<>();
     Key lastKey = null;
@@ -170,17 +188,22 @@ final class DifferenceExporter implements DatabaseExporter {
           lastKey = null;
           break;
         }
-        lastKey = RowKeys.decodeKey(cursor.getKey());
+        Key key = RowKeys.decodeKey(cursor.getKey());
         MetadataRow row = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
-        if (!isChanged(lastKey.getLeaf(), row.metadata())) {
+        if (!isChanged(key.getLeaf(), row.metadata())) {
           fingerprints.add(DifferenceFormat.computeFingerprint(cursor.getKey(), row));
-        } else if (row.metadata().recordBytes() > MAX_VALUE_BYTES) {
-          return null;
+        } else if (deferLargeValue(row.metadata().recordBytes())) {
+          break;
         } else {
-          changedKeys.add(new ChangedKey(lastKey, row));
+          changedKeys.add(new ChangedKey(key, row));
           byteCount += cursor.getKey().length + row.metadata().recordBytes();
         }
+        lastKey = key;
       }
+    }
+    if (lastKey == null && isNextChunkLarge()) {
+      // A key range cannot be empty, but a chunk of rows can.
+      return new ByteWriter().writeEnum(ChunkType.ROWS).writeEnum(Table.QUEUE);
     }
     keysSent = lastKey == null;
     nextRowKey = lastKey == null ? null : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
@@ -214,7 +237,7 @@ final class DifferenceExporter implements DatabaseExporter {
     }
   }
 
-  private @Nullable ByteWriter encodeRows(EngineView view) {
+  private ByteWriter encodeRows(EngineView view) {
     Table table = remainingTables.element();
     ByteWriter chunk = new ByteWriter().writeEnum(ChunkType.ROWS).writeEnum(table);
     // The whole index can take eight times the bytes of the keys' fingerprints.
@@ -230,8 +253,8 @@ final class DifferenceExporter implements DatabaseExporter {
           nextRowKey = null;
           break;
         }
-        if (row.value().length > MAX_VALUE_BYTES) {
-          return null;
+        if (deferLargeValue(row.value().length)) {
+          break;
         }
         ByteReader content = RowChecksums.verifyChecksum(row.key(), row.value());
         byte[] key = Arrays.copyOfRange(row.key(), Section.SUFFIX_OFFSET, row.key().length);

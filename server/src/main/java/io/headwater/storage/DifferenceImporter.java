@@ -7,6 +7,7 @@ import io.headwater.record.KeyState;
 import io.headwater.record.LeafRange;
 import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
+import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DifferenceFormat.ChunkType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -79,6 +80,7 @@ final class DifferenceImporter {
   /** After one call has failed, all later ones fail their checksum. */
   void applyChunk(byte[] chunk) {
     failed = true;
+    RequestBudget.getCurrent().reserveBytes(chunk.length);
     ByteReader content =
         RowChecksums.verifyChecksum(DifferenceFormat.encodeChecksumKey(chunkCount), chunk);
     switch (content.readEnum(ChunkType.values())) {

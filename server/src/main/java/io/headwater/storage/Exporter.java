@@ -15,11 +15,16 @@ public interface Exporter extends AutoCloseable {
   void resumeFrom(byte[] resumeToken);
 
   /**
-   * Returns up to about 1 MiB, or null after the last chunk.
+   * Returns up to about 1 MiB unless {@link #isNextChunkLarge}, or null after the last chunk.
    *
    * @throws DamagedDataException instead of completing a file that fails its checksums
    */
   byte @Nullable [] readChunk();
+
+  /** Returns whether the next chunk holds one value of several megabytes. The first never does. */
+  default boolean isNextChunkLarge() {
+    return false;
+  }
 
   /** Returns whether the next chunk is a part of a file, which needs no decoding. */
   default boolean isCopyingFiles() {

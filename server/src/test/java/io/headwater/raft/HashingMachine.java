@@ -23,6 +23,8 @@ final class HashingMachine implements StateMachine {
   Consumer<Scheduler> sliceListener = _ -> {};
   int maxBatchEntryCount;
   int openedSnapshotCount;
+  int readChunkCount;
+  boolean largeChunks;
   long snapshotBytes;
 
   private final int nodeId;
@@ -113,7 +115,13 @@ final class HashingMachine implements StateMachine {
           }
 
           @Override
+          public boolean isNextChunkLarge() {
+            return largeChunks && chunkCount < Long.BYTES;
+          }
+
+          @Override
           public byte[] readChunk() {
+            readChunkCount += chunkCount < Long.BYTES ? 1 : 0;
             return chunkCount == Long.BYTES
                 ? null
                 : new byte[] {(byte) (copy.hash() >>> (8 * chunkCount++))};

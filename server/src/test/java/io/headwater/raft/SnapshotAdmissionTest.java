@@ -3,6 +3,7 @@ package io.headwater.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,27 @@ class SnapshotAdmissionTest {
     requestSnapshot(site.getNode(2), lastGroupId);
 
     waitUntilUsable(site, site.getNode(2), lastGroupId);
+  }
+
+  @Test
+  void senderHoldsOneLargeChunkPerReceiver() {
+    var site = SimulatedSite.startSite(1, RaftConfig.DEFAULT, 3, 4);
+    SimulatedNode sender = site.getNode(0);
+    SimulatedNode receiver = site.getNode(2);
+    sender.machines.forEach(machine -> machine.largeChunks = true);
+    for (int groupId : List.of(0, 3)) {
+      assertThat(site.findLeader(groupId)).isEqualTo(sender);
+      receiver.machines.get(groupId).chunkInstallDuration = Duration.ofSeconds(2);
+      requestSnapshot(receiver, groupId);
+    }
+
+    site.simulator.runFor(Duration.ofMillis(1900));
+
+    // The first chunk of a transfer is never large.
+    assertThat(sender.machines.stream().mapToInt(machine -> machine.readChunkCount).sum())
+        .isEqualTo(3);
+    waitUntilUsable(site, receiver, 0);
+    waitUntilUsable(site, receiver, 3);
   }
 
   @Test

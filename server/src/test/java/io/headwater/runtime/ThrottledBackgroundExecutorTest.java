@@ -84,32 +84,47 @@ class ThrottledBackgroundExecutorTest {
   }
 
   @Test
-  void spacesDeferrableTasksWhileReadsAreSlow() throws Exception {
+  void holdsDeferrableTasksToTheMinimumRateWhileReadsAreSlow() throws Exception {
+    assertThat(runScanBesideSlowReads(/* taskCount= */ 8, /* taskBytes= */ 200_000))
+        .isGreaterThan(900_000_000);
+  }
+
+  /** One task per 200 ms would take 200 s. */
+  @Test
+  void deferrableTasksKeepTheMinimumRateWhileReadsAreSlow() throws Exception {
+    runScanBesideSlowReads(/* taskCount= */ 1000, /* taskBytes= */ 100);
+  }
+
+  /** Returns the duration in nanoseconds. */
+  private long runScanBesideSlowReads(int taskCount, int taskBytes) throws Exception {
     var fatalError = new CompletableFuture<Throwable>();
-    var tasks = new CountDownLatch(5);
+    var tasks = new CountDownLatch(taskCount);
     // The second poll follows the first adjustment.
     var polls = new CountDownLatch(2);
     LongSupplier slowReads =
         () -> {
           polls.countDown();
-          return 9_000_000;
+          // A constant latency would become the baseline.
+          return latencyNanos.updateAndGet(nanos -> Math.max(9_000_000, nanos + nanos / 100));
         };
     try (var executor =
         new ThrottledBackgroundExecutor(1, LIMITS, slowReads, () -> false, fatalError::complete)) {
       assertThat(polls.await(20, SECONDS)).isTrue();
       long startNanos = System.nanoTime();
-      for (long count = tasks.getCount(); count > 0; count--) {
-        executor.submitDeferrable(
-            () -> {
+      executor.submitDeferrable(
+          new LongSupplier() {
+            @Override
+            public long getAsLong() {
               tasks.countDown();
-              return 1;
-            });
-      }
+              executor.submitDeferrable(this);
+              return taskBytes;
+            }
+          });
 
       assertThat(tasks.await(20, SECONDS)).isTrue();
-      assertThat(System.nanoTime() - startNanos).isGreaterThan(900_000_000);
+      assertThat(fatalError).isNotDone();
+      return System.nanoTime() - startNanos;
     }
-    assertThat(fatalError).isNotDone();
   }
 
   @Test

@@ -5,10 +5,12 @@ import static io.headwater.storage.rocks.TestStores.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.headwater.record.Key;
 import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.Exporter;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
 import io.headwater.storage.StoreBatch;
@@ -25,6 +27,7 @@ class DifferenceTransferTest extends StorePairFixture {
   private static final int KEY_COUNT = 13_000;
   private static final int PAYLOAD_BYTES = 1000;
   private static final int TOTAL_BYTES = KEY_COUNT * PAYLOAD_BYTES;
+  private static final int LARGE_VALUE_BYTES = (2 << 20) + 1;
 
   private long sequence = KEY_COUNT;
 
@@ -93,12 +96,26 @@ class DifferenceTransferTest extends StorePairFixture {
   }
 
   @Test
-  void copiesFilesIfARowExceedsAChunk() {
+  void sendsEachLargeValueAndRowInAnAnnouncedChunk() {
+    writeSource(40, createRecord(sequence, LARGE_VALUE_BYTES));
     StoreBatch batch = source.beginBatch();
-    batch.putRow(Table.QUEUE, new byte[] {9}, new byte[3 << 20]);
+    batch.putRow(Table.QUEUE, new byte[] {8}, new byte[LARGE_VALUE_BYTES]);
+    batch.putRow(Table.QUEUE, new byte[] {9}, new byte[LARGE_VALUE_BYTES]);
     batch.commit(TestStores.HEADER);
 
-    assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+    assertThat(countLargeChunks()).isEqualTo(3);
+    assertThat(completeTransfer()).isLessThan(3 * LARGE_VALUE_BYTES + TOTAL_BYTES / 14);
+  }
+
+  /** No chunk of keys can end before it. */
+  @Test
+  void sendsALargeValueOfTheFirstKey() {
+    List<Key> keys = new ArrayList<>();
+    source.scanMetadata(LeafRange.ALL, (key, _) -> !keys.add(key));
+    TestStores.writeRecord(source, keys.getFirst(), ++sequence, createRecord(1, LARGE_VALUE_BYTES));
+
+    assertThat(countLargeChunks()).isEqualTo(1);
+    assertThat(completeTransfer()).isLessThan(LARGE_VALUE_BYTES + TOTAL_BYTES / 14);
   }
 
   /** A repair at a sink can add a key below the version of its leaf. */
@@ -140,6 +157,23 @@ class DifferenceTransferTest extends StorePairFixture {
 
   private void writeSource(int index, byte[] record) {
     TestStores.writeRecord(source, createKey(index), ++sequence, record);
+  }
+
+  /** Also checks that the exporter announces exactly those. */
+  private int countLargeChunks() {
+    int largeCount = 0;
+    try (Exporter exporter = source.openExport().join().exporter()) {
+      exporter.resumeFrom(target.beginUpdate());
+      while (true) {
+        boolean announced = exporter.isNextChunkLarge();
+        byte[] chunk = exporter.readChunk();
+        if (chunk == null) {
+          return largeCount;
+        }
+        assertThat(chunk.length > 2 << 20).isEqualTo(announced);
+        largeCount += announced ? 1 : 0;
+      }
+    }
   }
 
   private List<byte[]> beginTransfer() {
