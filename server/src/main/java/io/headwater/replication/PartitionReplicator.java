@@ -135,7 +135,8 @@ final class PartitionReplicator implements LeaderListener {
           .setState(
               context.getPendingState().getState().addMergedWrites(writes.getMergedWriteCount()));
     }
-    if (role instanceof SourceRole && !writes.getConfirmedKeys().isEmpty()) {
+    if (role instanceof SourceRole source && !writes.getConfirmedKeys().isEmpty()) {
+      source.getUnchangedWriteVersions().rewriteKeyIfAtRisk(writes);
       writes.getConfirmedKeys().forEach(key -> MissedRemovals.recordRemoval(context, key));
     }
   }

@@ -43,6 +43,7 @@ final class SourceRole implements SiteRole {
   private final RestartBarrier restartBarrier;
   private final PendingWrites synchronousWrites;
   private final UnchangedWriteRounds unchangedWrites;
+  private final UnchangedWriteVersions unchangedWriteVersions;
   private long lastMarkNanos;
   private Version lastMarkPosition = Version.ZERO;
   private long lastCheckpointNanos;
@@ -54,6 +55,7 @@ final class SourceRole implements SiteRole {
     this.context = context;
     this.restartBarrier = restartBarrier;
     this.unchangedWrites = new UnchangedWriteRounds(context);
+    this.unchangedWriteVersions = new UnchangedWriteVersions(context, sinks.values());
     this.purger =
         new TombstonePurger(context.leader(), () -> context.getConfig().tombstoneMaxBytes());
     this.lastMarkNanos = context.getNanoTime();
@@ -68,6 +70,7 @@ final class SourceRole implements SiteRole {
     discardLeadsOfResetSinks();
     sinks.values().forEach(SinkTracker::runTick);
     restartBarrier.runTick(sinks.values());
+    unchangedWriteVersions.samplePosition();
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
         position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,
@@ -115,6 +118,10 @@ final class SourceRole implements SiteRole {
   @Override
   public List<TakeoverStatus.Peer> listPeers() {
     return sinks.values().stream().map(SinkTracker::describePeer).toList();
+  }
+
+  UnchangedWriteVersions getUnchangedWriteVersions() {
+    return unchangedWriteVersions;
   }
 
   void recordHigherEpoch() {

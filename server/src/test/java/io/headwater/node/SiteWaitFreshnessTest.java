@@ -3,11 +3,14 @@ package io.headwater.node;
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.forwarding.SiteConfirmationQuery;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code WAIT} does not count a sink merely because it has confirmed the source's position. */
 class SiteWaitFreshnessTest {
@@ -25,6 +28,28 @@ class SiteWaitFreshnessTest {
     assertThat(sites.runTransaction("a", "DEL session")).isEqualTo(":0");
 
     assertThat(listConfirmingSinks("a")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, DEL session", "a, SADD bans chat", "c, DEL session", "c, SADD bans chat"})
+  void lostWriteThatChangedNothingFailsEveryWaitAfterTheRejoin(String site, String command) {
+    assertThat(sites.runTransaction("a", "SADD bans chat")).isEqualTo(":1");
+    sites.runForSeconds(1);
+    boolean forwarded = site.equals("c");
+    sites.cutSites(forwarded ? "b" : "a");
+    SiteOperations candidate = sites.deployment.getOperations("b-1");
+    sites.deployment.awaitResult(
+        forwarded ? candidate.forcePromotion(false, 0) : candidate.promoteSite(false, 0));
+    sites.writeKeys("b", "session=token");
+    assertThat(sites.runTransaction("b", "SREM bans chat")).isEqualTo(":1");
+    assertThat(forwarded ? forwardCommand(command) : sites.runTransaction("a", command))
+        .isEqualTo(":0");
+
+    sites.healLinks("b");
+    sites.runForSeconds(5);
+
+    assertThat(listConfirmingSinks(site)).isEmpty();
+    assertThat(sites.listLostKeys(site)).containsExactly(command.split(" ", -1)[1]);
   }
 
   @Test
