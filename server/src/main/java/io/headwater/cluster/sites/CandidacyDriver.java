@@ -10,6 +10,7 @@ import io.headwater.cluster.model.WaitCause;
 import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.sites.SiteQueries.PromiseReply;
+import io.headwater.partition.read.RestartReadGate;
 import io.headwater.record.Epochs;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.state.TakeoverStatus;
@@ -60,6 +61,12 @@ final class CandidacyDriver {
    */
   private static final Duration SOURCE_TIMEOUT = PauseDetector.MIN_PAUSE.plusMillis(500);
 
+  /**
+   * The same if a node of the source is connected. That node has not been paused, so it notices only
+   * an outage of its majority for {@link RestartReadGate#MIN_OUTAGE}, which it sees up to 0.6 s late.
+   */
+  private static final Duration CONNECTED_SOURCE_TIMEOUT = RestartReadGate.MIN_OUTAGE.plusSeconds(1);
+
   /** How long the partitions catch up before they get new answers. */
   private static final Duration FORK_TIMEOUT = Duration.ofSeconds(3);
 
@@ -97,8 +104,10 @@ final class CandidacyDriver {
     final BackgroundStep step = new BackgroundStep(context.control(), "the promotion");
     final long promiseDeadlineNanos = context.control().computeDeadline(FIRST_PROMISE_TIMEOUT);
 
-    /** The end of the wait for the previous source, once that has been asked. */
-    @Nullable Long sourceDeadlineNanos;
+    /** When the previous source was first asked, or null. */
+    @Nullable Long sourceRequestNanos;
+
+    boolean sourceTimedOut;
 
     /** A site that was silent during the probe delays a round, so it is asked only if needed. */
     boolean asksAllMembers;
@@ -273,11 +282,11 @@ final class CandidacyDriver {
           || candidacy.forking()
           || !document.listRemoteSites().contains(base.sourceSite())
           || !document.membership().isMember(base.sourceSite())
-          || hasSourceTimedOut()) {
+          || sourceTimedOut) {
         return null;
       }
-      if (sourceDeadlineNanos == null) {
-        sourceDeadlineNanos = context.control().computeDeadline(SOURCE_TIMEOUT);
+      if (sourceRequestNanos == null) {
+        sourceRequestNanos = context.control().clock().getNanoTime();
       }
       return base.sourceSite();
     }
@@ -285,16 +294,39 @@ final class CandidacyDriver {
     /** The round keeps the other answers meanwhile, because those sites are frozen. */
     private CompletableFuture<Optional<SiteAnswer>> awaitSource(
         String source, SiteMetadata document) {
+      return pollSource(source, document, SOURCE_TIMEOUT)
+          .thenCompose(
+              answer ->
+                  answer.isPresent()
+                      ? CompletableFuture.completedFuture(answer)
+                      : awaitSourceIfConnected(source, document))
+          .thenApply(
+              answer -> {
+                sourceTimedOut = answer.isEmpty();
+                return answer;
+              });
+    }
+
+    private CompletableFuture<Optional<SiteAnswer>> awaitSourceIfConnected(
+        String source, SiteMetadata document) {
+      return context
+          .collector()
+          .getSiteStatus()
+          .thenCompose(
+              status ->
+                  status.isConnectedTo(source)
+                      ? pollSource(source, document, CONNECTED_SOURCE_TIMEOUT)
+                      : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private CompletableFuture<Optional<SiteAnswer>> pollSource(
+        String source, SiteMetadata document, Duration timeout) {
       return context
           .control()
           .pollUntil(
               () -> freezeSite(source, document),
               Optional::isPresent,
-              Objects.requireNonNull(sourceDeadlineNanos));
-    }
-
-    private boolean hasSourceTimedOut() {
-      return sourceDeadlineNanos != null && context.control().hasPassed(sourceDeadlineNanos);
+              Objects.requireNonNull(sourceRequestNanos) + timeout.toNanos());
     }
 
     /** A forced promotion gives up a sink that has answered its probe only after a timeout. */

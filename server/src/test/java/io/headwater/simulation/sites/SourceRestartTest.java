@@ -161,14 +161,28 @@ final class SourceRestartTest {
 
   /** The leader proposes checkpoints for 2 s more, and the followers commit them on resuming. */
   @ParameterizedTest
-  @CsvSource({"READ, 0", "READ, 0.3", "READ, 0.6", "UPDATE, 0", "UPDATE, 0.3", "UPDATE, 0.6"})
-  void formerSourceRunsNoOperationAfterAPauseOfItsFollowers(Kind kind, double delaySeconds) {
+  @CsvSource({
+    "READ, 0, false", "READ, 0.3, false", "READ, 0.6, false",
+    "UPDATE, 0, false", "UPDATE, 0.3, false", "UPDATE, 0.6, false",
+    "READ, 0, true", "READ, 0.6, true", "UPDATE, 0, true", "UPDATE, 0.6, true"
+  })
+  void formerSourceRunsNoOperationAfterAPauseOfItsFollowers(
+      Kind kind, double delaySeconds, boolean resetsLinks) {
     var sites = ScriptedSites.startSites(3);
     sites.runForSeconds(delaySeconds);
     SiteNode leader = sites.findLeader(sites.siteA);
     List<SiteNode> followers =
         sites.siteA.nodes.stream().filter(node -> !node.equals(leader)).toList();
     followers.forEach(node -> node.process.pause());
+    if (resetsLinks) {
+      // The probe does not wait for a site whose link is down.
+      setLinkRefused(sites, sites.siteA, true);
+      sites.deployment.forEachHostPair(
+          sites.siteA, sites.siteB, sites.deployment.network::resetConnections);
+      sites.runForSeconds(0.1);
+      sites.deployment.simulator.schedule(
+          Duration.ofMillis(100), () -> setLinkRefused(sites, sites.siteA, false));
+    }
     sites.forcePromotion(sites.siteB, 0);
 
     followers.forEach(node -> node.process.resume());
@@ -389,6 +403,13 @@ final class SourceRestartTest {
   }
 
   /** Submits an operation to each node of the first site every 50 ms for 10 s. */
+  private static void setLinkRefused(ScriptedSites sites, Site site, boolean refused) {
+    for (SiteNode node : site.nodes) {
+      sites.deployment.network.setRefusing(
+          node.getClusterNode().addresses().link().toString(), refused);
+    }
+  }
+
   private static void assertNoOperationSucceeds(ScriptedSites sites, Kind... kinds) {
     List<ClientOperation> operations = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
