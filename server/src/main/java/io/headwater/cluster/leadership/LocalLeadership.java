@@ -9,6 +9,7 @@ import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.rpc.ControlMessage.Announcement;
 import io.headwater.cluster.rpc.ControlMessage.Claim;
 import io.headwater.cluster.rpc.ControlMessage.Heartbeat;
+import io.headwater.cluster.rpc.ControlMessage.Measurements;
 import io.headwater.link.LinkConfig;
 import io.headwater.raft.RaftGroup;
 import io.headwater.transport.ClusterVersionRange;
@@ -46,10 +47,12 @@ public final class LocalLeadership {
   private static final Duration LINK_FAILOVER_DELAY = Duration.ofSeconds(3);
 
   /**
-   * The further delay if most replicas lack the link and one of them is loaded, so that the few
-   * connected nodes could not take all leaders. The sum outlasts the dialer's longest backoff.
+   * The further delay if most replicas lack the link, and their leaders might saturate the few
+   * connected nodes. The sum outlasts the dialer's longest backoff.
    */
   private static final Duration MINORITY_LINK_FAILOVER_DELAY = Duration.ofSeconds(15);
+
+  private static final double MAX_CPU_LOAD_AFTER_LINK_FAILOVER = 0.8;
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_TRANSFERS_PER_TICK = 16;
@@ -391,9 +394,23 @@ public final class LocalLeadership {
     boolean delayed =
         groupId != 0
             && 2 * connectedCount < liveVoters.size()
-            && liveVoters.stream().anyMatch(directory::isLoaded);
+            && maySaturateNodes(liveVoters, connectedCount);
     return context.hasPassed(
         failoverTimeNanos + (delayed ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
+  }
+
+  /** Returns whether {@code targetCount} of {@code nodeIds} may lack the CPUs for all their work. */
+  private boolean maySaturateNodes(List<Integer> nodeIds, long targetCount) {
+    List<Measurements> measurements = nodeIds.stream().map(directory::getMeasurements).toList();
+    // A pipelined batch is one operation, but many requests.
+    boolean anyLoaded =
+        nodeIds.stream().anyMatch(directory::isLoaded)
+            || measurements.stream()
+                .anyMatch(peer -> peer.sumRequestRates() >= MIN_LOADED_OPERATIONS_PER_SAMPLE);
+    return anyLoaded
+        && (measurements.stream().anyMatch(peer -> peer.cpuLoad() == 0)
+            || measurements.stream().mapToDouble(Measurements::cpuLoad).sum()
+                > targetCount * MAX_CPU_LOAD_AFTER_LINK_FAILOVER);
   }
 
   private boolean tryReserveTransfer() {

@@ -55,10 +55,12 @@ final class PartialLinkFailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void delaysTheMoveToTheOnlyConnectedNodeOnlyUnderLoad(boolean loaded) {
+  @CsvSource({"10, 0, false", "10, 0.5, false", "8000, 0.2, false", "8000, 0.5, true", "8000, 0, true"})
+  void delaysTheMoveToTheOnlyConnectedNodeOnlyIfItMaySaturate(
+      int readsPerSecond, double cpuLoad, boolean delayed) {
     ScriptedSites sites =
         ScriptedSites.startSitesWithoutRouting(RunParameters.createDefault(3, 2, 12));
+    sites.siteA.nodes.forEach(node -> node.cpuLoad = cpuLoad);
     sites.runForSeconds(5);
     SiteNode first = sites.siteA.findLeader(0, sites.deployment.random);
     SiteNode second = sites.siteA.findLeader(1, sites.deployment.random);
@@ -66,12 +68,11 @@ final class PartialLinkFailureTest {
     sites.deployment.network.partition(
         List.of(first.name, second.name),
         sites.siteB.nodes.stream().map(node -> node.name).toList());
-    int readsPerSecond = loaded ? 8000 : 10;
 
     runReads(sites, second, readsPerSecond, 8);
     SiteNode connected = sites.findLeader(sites.siteA);
     assertThat(connected).isNotIn(first, second);
-    if (loaded) {
+    if (delayed) {
       runReads(sites, second, readsPerSecond, 10);
       assertThat(sites.siteA.findLeader(1, sites.deployment.random)).isEqualTo(second);
       runReads(sites, second, readsPerSecond, 5);

@@ -59,6 +59,9 @@ final class SiteNode {
   /** Whether an operator has asked to remove or replace this node. */
   boolean leaving;
 
+  /** The busy share of its CPUs that the node measures; 0 means unknown. */
+  double cpuLoad;
+
   long processStartNanos;
 
   private final Deployment deployment;
@@ -130,7 +133,7 @@ final class SiteNode {
             ObservedStores.observeStore(new EngineNodeStore(engine), this, deployment),
             diskReadDelays,
             /* stealShare= */ () -> 0,
-            /* cpuLoad= */ () -> 0,
+            () -> cpuLoad,
             new SimulatedSiteMarker(served),
             deployment.network.attach(process),
             deployment.simulator.splitRandom(),
