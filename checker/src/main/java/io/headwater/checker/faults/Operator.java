@@ -15,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs admin commands, and records those that change the source.
@@ -62,12 +63,12 @@ public record Operator(
   void runSwitchover(Site from, Site to) throws IOException, InterruptedException {
     long startMicros = recorder.getTimeMicros();
     AdminClient client = shuffleList(from.adminClients()).getFirst();
-    var replyLost = new AtomicBoolean();
+    var lastFailure = new AtomicReference<@Nullable IOException>();
     JsonNode report =
         Polling.retryUntilSuccess(
             "/v1/switchover at " + from.name(),
             timeout,
-            () -> requestSwitchover(client, from, to, replyLost));
+            () -> requestSwitchover(client, from, to, lastFailure));
     finishHandover(to, report, startMicros);
   }
 
@@ -87,32 +88,45 @@ public record Operator(
   }
 
   /**
-   * Returns the report, or the node's status if a call that got no reply has switched already. An
-   * error reply to a committed switchover still fails the check.
+   * Returns the report, or the node's status if an earlier call has switched already. An error reply
+   * to that call fails the check, but the other checkers must still learn of the new source.
    *
-   * @param replyLost whether the last call that can have committed got no reply
+   * @param lastFailure that of the last call that can have committed, or null
    */
   private JsonNode requestSwitchover(
-      AdminClient client, Site from, Site to, AtomicBoolean replyLost) throws IOException {
-    if (replyLost.get()) {
+      AdminClient client, Site from, Site to, AtomicReference<@Nullable IOException> lastFailure)
+      throws IOException {
+    IOException failure = lastFailure.get();
+    if (failure != null) {
       JsonNode status = monitor.recordStatus(client);
       if (status.required("source").asText().equals(to.name())) {
-        printProgress("  the switchover took effect, but its reply was lost");
-        recorder.recordEvent(new Event.LostSwitchoverReply(to.name(), recorder.getTimeMicros()));
+        recordUnreportedSwitchover(from, to, failure);
         return status;
       }
     }
     try {
       return client.postJson("/v1/switchover", Map.of("to", to.name(), "yes", true), timeout);
-    } catch (AdminClient.ReplyLostException e) {
-      replyLost.set(true);
-      throw e;
-    } catch (AdminClient.RejectedException | AdminClient.MalformedReplyException e) {
+    } catch (AdminClient.ReplyLostException
+        | AdminClient.RejectedException
+        | AdminClient.MalformedReplyException e) {
       // A sink refuses the call before it starts, so an earlier call committed after the status.
       if (!String.valueOf(e.getMessage()).startsWith(from.name() + " is a sink")) {
-        replyLost.set(false);
+        lastFailure.set(e);
       }
       throw e;
+    }
+  }
+
+  private void recordUnreportedSwitchover(Site from, Site to, IOException failure) {
+    if (failure instanceof AdminClient.ReplyLostException) {
+      printProgress("  the switchover took effect, but its reply was lost");
+      recorder.recordEvent(new Event.LostSwitchoverReply(to.name(), recorder.getTimeMicros()));
+    } else {
+      recorder.recordEvent(
+          new Event.Failure(
+              recorder.getTimeMicros(),
+              "the switchover from %s to %s took effect, but failed with: %s"
+                  .formatted(from.name(), to.name(), failure.getMessage())));
     }
   }
 

@@ -2,7 +2,6 @@ package io.headwater.checker.faults;
 
 import static io.headwater.checker.faults.ScriptedSites.NO_REPLY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.headwater.checker.faults.ScriptedSites.Response;
 import io.headwater.checker.history.Event;
@@ -75,14 +74,22 @@ class OperatorTest {
 
   @ParameterizedTest
   @MethodSource("listErrorReplyScripts")
-  void errorReplyToACommittedSwitchoverFails(List<Response> responses) throws IOException {
+  void errorReplyToACommittedSwitchoverFailsTheCheckButChangesTheSource(List<Response> responses)
+      throws Exception {
     scriptSwitchover(responses);
-    Operator operator = sites.createOperator(Duration.ofSeconds(2));
 
-    assertThatIOException()
-        .isThrownBy(() -> operator.runSwitchover(sites.siteA, sites.siteB))
-        .withMessageContaining("/v1/switchover at site-a did not succeed");
-    assertThat(sites.readHistory().listEvents(Event.SourceChange.class)).isEmpty();
+    sites.createOperator(TIMEOUT).runSwitchover(sites.siteA, sites.siteB);
+
+    History history = sites.readHistory();
+    assertThat(history.listEvents(Event.Failure.class))
+        .singleElement()
+        .asString()
+        .contains("took effect, but failed with")
+        .doesNotContain("is a sink");
+    assertThat(history.listEvents(Event.SourceChange.class))
+        .extracting(Event.SourceChange::epoch)
+        .containsExactly(2);
+    assertThat(history.listEvents(Event.LostSwitchoverReply.class)).isEmpty();
   }
 
   @Test
@@ -132,6 +139,7 @@ class OperatorTest {
     assertThat(history.listEvents(Event.SourceChange.class))
         .extracting(Event.SourceChange::epoch)
         .containsExactly(2);
+    assertThat(history.listEvents(Event.Failure.class)).isEmpty();
     assertThat(CheckReport.checkHistory(history).lostSwitchoverReplyCount())
         .isEqualTo(expectedLostReplyCount);
     assertThat(sites.progressMessages).hasSize(expectedLostReplyCount);
