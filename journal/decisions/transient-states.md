@@ -36,6 +36,18 @@ Repeating whole commands in the CLI was rejected: the HTTP API would keep the fa
 
 The price: a refusal for a lost site takes 10 s instead of 2.5 s, and one for a target that is far behind 15 s instead of 3 s.
 
+## Late failovers on starved CPUs
+
+With `failover_timeout = "4s"`, 3 of 18 failovers on a starved host took 10 to 18 s. Their logs were not kept, so the simulation was given the same timeout, and a random delay for some tasks at both sinks.
+
+| Longest delay of a task, three nodes per site | 10 ms | 60 ms | 120 ms | 200 ms | 300 ms | 400 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| Both votes have expired, s | 3.9 | 4.0 | 4.0; 4.0 | 4.5 | 4.0; 4.0 | 5.3; 4.9 |
+| A sink is the source, s | 4.4 | 5.1 | 5.9; 5.9 | 7.1 | 10.6; 9.1 | 14.7; 11.1 |
+
+The time after the expiry grows in proportion to the delay. No candidacy was withdrawn, no rival started, and no step dominated: the ballot, the probe, the promises and the fork are sequential, and each crosses threads and nodes several times.
+So the delay of tasks alone explains such times, and nothing was changed. That the real runs had no further cause is not proved. Nor is the cause of the late page above known.
+
 ## What the new timings revealed
 
 | Bug | Fix |

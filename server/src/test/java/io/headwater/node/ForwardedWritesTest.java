@@ -483,6 +483,37 @@ class ForwardedWritesTest {
   }
 
   @Test
+  void sinkCountsAMemberThatWasAddedLaterOnlyForTheWritesThatItHolds() {
+    startSites(10, 1);
+    sites.awaitResult(sites.getOperations("a-1").getMembership().removeSink("c"));
+    var earlierBatch = new ForwardedCommands("INCR n");
+    sites.awaitResult(submitBatch("b", earlierBatch));
+    sites.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(awaitConfirmation("b-1", earlierBatch.position).sinkNames()).containsOnly("b");
+    assertThat(readStoredValue("c", "n")).isNull();
+
+    var _ =
+        sites
+            .getOperations("a-1")
+            .getMembership()
+            .addSink("c", List.of(Address.parse(sites.configs.addresses().apply("c-1/link"))));
+    var query = new ConfirmationQuery(earlierBatch.position, 2, 10);
+    Set<String> sinkNames = Set.of();
+    for (int step = 0; step < 3000 && !sinkNames.contains("c"); step++) {
+      sinkNames = sites.awaitResult(getService("b").awaitConfirmations(0, query)).sinkNames();
+    }
+    assertThat(sinkNames).containsOnly("b", "c");
+    assertThat(readStoredValue("c", "n")).isNotNull();
+
+    sites.cutSite("c");
+    var laterBatch = new ForwardedCommands("INCR n");
+    sites.awaitResult(submitBatch("b", laterBatch));
+    sites.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(getService("b").getSinkNames()).as("the members").containsOnly("b", "c");
+    assertThat(awaitConfirmation("b-1", laterBatch.position).sinkNames()).containsOnly("b");
+  }
+
+  @Test
   void positionOfAWriteExcludesTheLaterWritesInFlight() {
     startSites(10, 3);
     List<Version> positions = new ArrayList<>();

@@ -1,17 +1,25 @@
 package io.headwater.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.keyspace.Failure;
 import io.headwater.keyspace.Topology;
+import io.headwater.record.Key;
 import io.headwater.record.Records;
+import io.headwater.replication.LeaderView;
+import io.headwater.replication.ReplicatedPartition;
 import io.headwater.replication.state.ReplicationStatus.State;
 import io.headwater.simulation.SimulatedBottleneck;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +30,13 @@ class FullsyncLeaderChangeTest {
   private static final int VALUE_BYTES = 400;
   private static final int TRANSFER_COUNT = 6;
   private static final int LINK_BYTES_PER_SECOND = 100_000;
+
+  /** One key of each slot group. */
+  private static final Collection<Key> GROUP_KEYS =
+      IntStream.range(0, KEY_COUNT)
+          .mapToObj(index -> new Key(("key:" + index).getBytes(UTF_8)))
+          .collect(Collectors.toMap(Key::getSlotGroup, key -> key, (first, _) -> first))
+          .values();
 
   private final CoreDeployment deployment =
       new CoreDeployment(1, List.of("a", "b"), NODE_COUNT, 1, "queue_max_bytes = \"16KiB\"\n");
@@ -46,6 +61,30 @@ class FullsyncLeaderChangeTest {
     double excessBytes = link.getTransferredBytes() - initialBytes - KEY_COUNT * VALUE_BYTES;
     assertThat(excessBytes / LINK_BYTES_PER_SECOND / TRANSFER_COUNT)
         .isBetween(0.0, maxSecondsPerChange);
+  }
+
+  /** A new comparison of the completed ranges would find no difference, so bytes do not show it. */
+  @Test
+  void newSourceLeaderStartsWithTheRangesThatTheSinkHasCompleted() {
+    writeKeysInACut();
+    deployment.simulator.runFor(Duration.ofSeconds(20));
+    double completedFraction = deployment.getStatus("b-1").upstream().fullsyncProgress();
+    assertThat(completedFraction).isBetween(0.3, 0.9);
+
+    transferLeadership("a");
+
+    ReplicatedPartition leader = deployment.getCore(findLeader("a").name()).findPartition(0);
+    deployment.simulator.runUntil(
+        () -> countGroupsWithoutGap(leader) > 0, CoreDeployment.TIMEOUT);
+    assertThat((double) countGroupsWithoutGap(leader) / Key.SLOT_GROUP_COUNT)
+        .isGreaterThanOrEqualTo(completedFraction - 0.1);
+  }
+
+  private static long countGroupsWithoutGap(ReplicatedPartition leader) {
+    LeaderView view = leader.findLeaderView();
+    return view == null
+        ? 0
+        : GROUP_KEYS.stream().filter(key -> !view.hasGap("b", key)).count();
   }
 
   private void writeKeysInACut() {

@@ -63,6 +63,21 @@ final class LargeSiteTest {
     assertThat(deployment.hasKey("c-40", "promoted")).isTrue();
   }
 
+  /** With 1,024 partitions, five replicas would need 2.7 GB of heap. */
+  @Test
+  void twoHundredNodesWithFiveReplicasSurviveALostZone() {
+    startSites(List.of("a"), 200, 200);
+    assertThat(listReports("a-200"))
+        .hasSize(200)
+        .allMatch(report -> report.replicaCount() == 5 && report.leaderCount() == 1);
+
+    powerOffNodes("a", 1, 40);
+    runForSeconds(3);
+
+    assertThat(deployment.getStatus("a-200").acceptingWrites()).isTrue();
+    assertThat(listReports("a-200")).hasSize(160).allMatch(report -> report.leaderCount() <= 2);
+  }
+
   @Test
   void twoHundredNodesAreBalancedAndSendLittleWhileIdle() {
     // Five replicas would need 2.7 GB of heap, and add no work that depends on the site's size.

@@ -3,6 +3,7 @@ package io.headwater.link.pacing;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
 final class DelayWindowTest {
@@ -65,6 +66,23 @@ final class DelayWindowTest {
     }
 
     assertFalse(window.isCongested());
+  }
+
+  /** The last sender of a site must be able to fill the link alone. */
+  @Test
+  void growsToOneGigabitOnAPathWithoutAQueue() {
+    ArrayDeque<Long> sendTimesNanos = new ArrayDeque<>();
+    for (; nowNanos < 10_000 * MILLISECOND; nowNanos += MILLISECOND) {
+      while (!sendTimesNanos.isEmpty() && sendTimesNanos.element() + ROUND_TRIP_NANOS <= nowNanos) {
+        window.recordAcknowledgement(sendTimesNanos.remove() + ROUND_TRIP_NANOS / 2, nowNanos);
+      }
+      while (window.isOpen() && window.getNextSendNanos() <= nowNanos) {
+        window.recordChunk(Math.clamp(window.getWindowBytes() / 16, 256, 64 << 10), nowNanos);
+        sendTimesNanos.add(nowNanos);
+      }
+    }
+
+    assertTrue(window.getBytesPerSecond() >= 125e6, "rate=" + window.getBytesPerSecond());
   }
 
   private void reconnectWithDelay(long delayNanos) {

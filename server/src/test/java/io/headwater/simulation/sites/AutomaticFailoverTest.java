@@ -346,6 +346,24 @@ final class AutomaticFailoverTest {
   }
 
   @Test
+  void takesOverAfterOnlyTheOtherSinkHasPromisedAWithdrawnEpoch() {
+    startSites(1, 3);
+    long firstEpoch = sites.siteB.document.epoch();
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+    sites.waitUntil(() -> sites.siteB.document.epochs().candidacy() != null);
+    sites.deployment.forEachHostPair(sites.siteC, sites.siteB, sites.deployment.network::block);
+    sites.waitUntil(() -> sites.siteB.document.epochs().candidacy() == null);
+    sites.deployment.cutLink(sites.siteB, sites.siteC);
+    assertThat(sites.siteB.document.epoch()).isEqualTo(firstEpoch);
+    assertThat(sites.siteC.document.epoch()).isGreaterThan(firstEpoch);
+    sites.runForSeconds(30);
+
+    sites.deployment.network.healAll();
+
+    sites.waitUntil(() -> isAcceptingWrites(sites.siteB) || isAcceptingWrites(sites.siteC));
+  }
+
+  @Test
   void minorityOfFiveSitesFencesNobody() {
     startSites(1, 5);
     sites.splitSites(sites.siteB, sites.siteC);
