@@ -28,17 +28,17 @@ rules of the new design one at a time.
 | `quorumOverridden` | Any `--force`, a rollback of all disks of a site | Each lets a promotion proceed without a voter that has shown a write. A rolled-back site answers as a voter, but has forgotten its promises and what it has shown. |
 | `sourceRestored` | `restore --as source` | The sites that had a write may all be empty. |
 
-"Either event" below means any of the three. They hold for the rest of the run. So that the strict rules are exercised, an operator forces nothing unless its seed has the fault `FORCED_PROMOTION`.
+"Either event" below means any of the three. Except in rows 1 to 3, they hold for the rest of the run. So that the strict rules are exercised, an operator forces nothing unless its seed has the fault `FORCED_PROMOTION`.
 A plain `sink add` or `sink reset` sets neither, which is stricter than the model. That found a joining site that served before a majority knew of it.
 
 ## Exemptions
 
 | # | Checker | Exempt | Proof |
 |--:|---|---|---|
-| 1 | `NoRefusalWithoutForce` | Runs with either event | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
-| 2 | `PromotionKeepsShownWrites` | Runs with `quorumOverridden`; a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
+| 1 | `NoRefusalWithoutForce` | A key whose slot group leaves a position that the site has served, if the site was removed then or [an override explains it](#the-scope-of-an-override), and if the new branch lacks its record or it was absent | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
+| 2 | `PromotionKeepsShownWrites` | A write whose loss [an override explains](#the-scope-of-an-override); a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
 | 2a | | An epoch without a majority, and its raises, at a removed site that has neither stored its new membership nor received a write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. A key's initial absence is no write; a key that has received one has another last write, so ignoring it hides none. |
-| 3 | | After a restore, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
+| 3 | | In a restored epoch and its successors, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
 | 6 | | All keys at the start of a `sink reset`, or at the first read after the admission that it approves | *Model.* Likewise. |
@@ -76,6 +76,20 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 31 | `SynchronousWritesSurvive` | The fork of an epoch without a majority, for a write that a client first sees after that epoch's source has lost all disks | Of two sites, the sink is promoted in a cut and emptied, and then follows the former source again. It serves nothing of its own epoch. That epoch can return only by a restore or a rollback, which are overrides, or through a later fork, which is compared with all promised writes. `SynchronousKeysTest` has the case, and one before the loss that still fails. |
 | 32 | | A fork below the last one in a site's history when a client first read an unacknowledged write there | A write with an unknown outcome may take effect later. Epoch 3 forks without it and gets no follower; epoch 4 continues the former source's branch, and shows it. No client has seen it before epoch 4, whose fork and all later ones are compared. Once epoch 3 has shown the key, epoch 4 must not add the write ([bug 612](../bugs/612-read-of-unconfirmed-fork.md)). |
 | 32a | | That second rule for an epoch without a majority, at a site that has not heard of it, and for expiry | Such a site still hides its unconfirmed writes. Expiry is asynchronous. |
+
+## The scope of an override
+
+Rows 1 to 3 once held from the first override to the end of the run. Now `Overrides` compares two branches of a slot group: the one that a sink has served, and the one that lacks it.
+An event explains the difference only through the epochs in which it acted. Once both branches continue a later epoch, every site that took part has promised that one, and the unforced rules apply again.
+
+| Event | It explains the difference if | Because |
+|---|---|---|
+| `promote --force`, a restore without some sites, a removed site promoted alone | That epoch is on exactly one of the branches | It forked without the sink, or its successor was chosen without it. A refused command creates no epoch. Nor does `--force` count if all needed sites answered. |
+| A plain restore | Its epoch is on exactly one branch, and the sink was emptied after the state or was added or removed | The restore asks every other member. |
+| `sink add`, `remove` or `reset` with `--force` | Its source's epoch is on one branch or is the last common one, and the sink or a source of the branches was added, removed or emptied | Sites can then disagree about who votes. A site that no such event has touched is a voter for all of them. |
+| A rollback of a site | The state precedes it, or an epoch on exactly one branch had forked or was promised there before it | The site has forgotten only the past. |
+
+A learner that is promoted counts as having served its fork, as an admitted one has.
 
 ## Commands in the final phase
 

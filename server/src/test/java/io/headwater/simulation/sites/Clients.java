@@ -198,7 +198,7 @@ final class Clients {
     history.synchronousWrites.checkFailure(operation);
     if (operation.failure == Failure.DIVERGED) {
       deployment.log.countEvent("diverged keys refused");
-      NoRefusalWithoutForce.checkRefusal(history, operation.partitionLog, operation);
+      NoRefusalWithoutForce.checkRefusal(history, operation);
     }
     if (operation.succeeded) {
       operation.partitionLog.unappliedWrites.runWhenApplied(

@@ -32,6 +32,7 @@ final class CommitHistory {
   final SynchronousWritesSurvive synchronousWrites = new SynchronousWritesSurvive(this);
   final MajoritySourceWins promotions = new MajoritySourceWins(this);
   final ExclusiveWriters writers = new ExclusiveWriters(this);
+  final Overrides overrides = new Overrides(this);
 
   /** A test clears this before it changes a site's disks without telling the checkers. */
   boolean recording = true;
@@ -121,6 +122,7 @@ final class CommitHistory {
       }
     }
     writers.recordDocument(document);
+    overrides.recordDocument(site, document);
   }
 
   /** All nodes of {@code site} have stopped, and will start with empty disks. */
@@ -148,9 +150,9 @@ final class CommitHistory {
 
   /** All nodes of {@code site} have stopped, and will reboot with older copies of their disks. */
   void recordRollback(Site site) {
+    overrides.recordRollback(site);
     recordDataLoss(site);
     site.rollbackNanos = site.dataLossNanos;
-    quorumOverridden = true;
     partitions.forEach(partition -> partition.keys.forEach(key -> forgetShownWrites(site, key)));
   }
 
@@ -204,6 +206,14 @@ final class CommitHistory {
     log.countEvent("forks");
     PromotionKeepsShownWrites.checkFork(this, partition, epoch);
     synchronousWrites.checkFork(partition, epoch);
+    if (epoch.source.state.isLearner()) {
+      // Its fork stands for what it has served on its former disks, as an admission does.
+      for (KeyHistory key : partition.keys) {
+        KeyHistory.Timeline timeline = key.getTimeline(epoch.source.site);
+        timeline.servedPosition = epoch.forks[key.key.getSlotGroup()];
+        timeline.servedPositionNanos = epoch.source.site.dataLossNanos;
+      }
+    }
     // An emptied site that becomes the source without an admission cannot know what it has served.
     // A majority of intact voters has all of that.
     Site site = epoch.source.site;
@@ -298,8 +308,9 @@ final class CommitHistory {
     }
     timeline.hasTombstone = observation.hasTombstone();
     if (observation.quarantined() != key.isQuarantined(site)) {
-      recordQuarantineChange(partitionLog, key);
+      recordQuarantineChange(partitionLog, previous, observation.position());
     }
+    recordServedPosition(partitionLog, key, observation.position());
     timeline.readable = readable;
     if (readable) {
       timeline.states.getLast().hidden = false;
@@ -308,17 +319,34 @@ final class CommitHistory {
     }
   }
 
-  private void recordQuarantineChange(PartitionLog partitionLog, KeyHistory key) {
+  private void recordServedPosition(
+      PartitionLog partitionLog, KeyHistory key, EpochHistory.Position position) {
+    KeyHistory.Timeline timeline = key.getTimeline(partitionLog.site);
+    if (partitionLog.state.isServing()
+        && !partitionLog.isSource()
+        && !position.equals(timeline.servedPosition)) {
+      if (NoRefusalWithoutForce.mayRefuseAt(this, partitionLog.site, key, position)) {
+        timeline.lastRefusalNanos = log.getNanoTime();
+      }
+      timeline.servedPosition = position;
+      timeline.servedPositionNanos = log.getNanoTime();
+    }
+  }
+
+  private void recordQuarantineChange(
+      PartitionLog partitionLog, SourceWrite previous, EpochHistory.Position position) {
+    KeyHistory key = previous.key;
     Site site = partitionLog.site;
     KeyHistory.Timeline timeline = key.getTimeline(site);
     boolean released = key.isQuarantined(site);
     log.traceEvent(() -> "%s %s %s".formatted(site, released ? "releases" : "quarantines", key));
     log.countEvent(released ? "keys released" : "keys quarantined");
     if (!released) {
-      NoRefusalWithoutForce.checkRefusal(this, partitionLog, key);
+      NoRefusalWithoutForce.checkQuarantine(this, partitionLog, previous, position);
     } else if (site.discardPeriod.mayHaveActedSince(timeline.quarantinedNanos)) {
       forgetShownWrites(site, key);
     }
+    timeline.lastRefusalNanos = log.getNanoTime();
     timeline.quarantinedNanos = released ? -1 : log.getNanoTime();
   }
 }

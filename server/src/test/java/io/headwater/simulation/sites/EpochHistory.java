@@ -13,6 +13,15 @@ final class EpochHistory {
     SourceWrite findWrite(KeyHistory key) {
       return history.findWrite(key, sequence);
     }
+
+    /** Returns whether the slot group of {@code key} has passed through {@code other}. */
+    boolean includesPosition(Position other, KeyHistory key) {
+      if (history.epoch <= other.history.epoch) {
+        return history.equals(other.history) && sequence >= other.sequence;
+      }
+      Position fork = history.forks[key.key.getSlotGroup()];
+      return fork != null && fork.includesPosition(other, key);
+    }
   }
 
   final PartitionLog source;
@@ -32,6 +41,9 @@ final class EpochHistory {
 
   /** Whether the source has lost its disks since it started this epoch. */
   boolean sourceDataLost;
+
+  /** See {@link PromotionKeepsShownWrites#isSeparateSource}, as of the fork. */
+  boolean separateSource;
 
   private final Map<KeyHistory, SourceWrite> lastWrites = new HashMap<>();
 
@@ -57,6 +69,7 @@ final class EpochHistory {
     forkNanos = rolledBackBranch.forkNanos;
     forks = rolledBackBranch.forks;
     raisedEpoch = rolledBackBranch.raisedEpoch;
+    separateSource = rolledBackBranch.separateSource;
     rolledBackBranch.writesBySequence.headMap(lastSharedSequence, true).values().stream()
         .forEach(this::addWrite);
   }
@@ -76,6 +89,12 @@ final class EpochHistory {
     Position fork = forks[key.key.getSlotGroup()];
     return fork != null
         && (fork.history.epoch == ancestorEpoch || fork.history.hasAncestor(ancestorEpoch, key));
+  }
+
+  /** Returns the epoch that the slot group of {@code key} continues, or null. */
+  EpochHistory findParent(KeyHistory key) {
+    Position fork = forks[key.key.getSlotGroup()];
+    return fork == null ? null : fork.history;
   }
 
   /** Returns the write behind the state of {@code key} with which this epoch started. */

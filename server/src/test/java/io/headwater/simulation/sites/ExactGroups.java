@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class ExactGroups {
   /** A verified state of one key at a replica. */
-  record Observation(SourceWrite write, boolean hasTombstone, boolean quarantined) {}
+  record Observation(SourceWrite write, EpochHistory.Position position, boolean hasTombstone, boolean quarantined) {}
 
   /** Larger partitions compare only the keys that a batch has changed or should have changed. */
   private static final int MAX_SCANNED_KEY_COUNT = 64;
@@ -100,14 +100,14 @@ final class ExactGroups {
     SourceWrite expected = position.findWrite(key);
     ReplicaState.KeyView view = reader.readKey(key);
     if (view == null) {
-      return new Observation(expected, expected.record == null, key.isQuarantined(log.site));
+      return new Observation(expected, position, expected.record == null, key.isQuarantined(log.site));
     }
     if (!Arrays.equals(view.record(), expected.record)) {
       reportViolation(
           "%s has %s at position=%s; expected %s"
               .formatted(log, Values.describeRecord(view.record()), version, expected));
     }
-    return new Observation(expected, view.hasTombstone(), view.quarantined());
+    return new Observation(expected, position, view.hasTombstone(), view.quarantined());
   }
 
   private void reportViolation(String description) {

@@ -44,6 +44,14 @@ final class KeyHistory {
     /** Since when the site has refused the key as diverged, or -1. */
     long quarantinedNanos = -1;
 
+    /** The last time at which a quarantine has ended or could have begun, or -1. */
+    long lastRefusalNanos = -1;
+
+    /** The last position that the site has served as a sink, or null, and when it got there. */
+    EpochHistory.Position servedPosition;
+
+    long servedPositionNanos;
+
     /** The last write that the site has served as a sink. */
     SourceWrite shownWrite;
 

@@ -254,7 +254,9 @@ final class Operator {
     deployment.log.countEvent("sink resets");
     sink.resetRequested = true;
     deployment.history.listLogs(sink).forEach(log -> log.resetRequested = true);
-    deployment.history.quorumOverridden |= force;
+    if (force) {
+      deployment.history.overrides.recordForcedMembershipChange(source);
+    }
     return trackTakeover(
         submitAction(
             source.pickActiveNode(deployment.random),
@@ -303,7 +305,9 @@ final class Operator {
     int removalCount = sink.removalCount;
     boolean removalRunning = sink.endedRemovalCount < removalCount;
     sink.membershipChanged = true;
-    deployment.history.quorumOverridden |= force;
+    if (force) {
+      deployment.history.overrides.recordForcedMembershipChange(source);
+    }
     List<Address> addresses =
         sink.nodes.stream().map(node -> node.getClusterNode().addresses().link()).toList();
     return checkResult(
@@ -332,7 +336,9 @@ final class Operator {
     sink.addingSource = null;
     sink.removalCount++;
     deployment.history.sinkRemoved = true;
-    deployment.history.quorumOverridden |= force;
+    if (force) {
+      deployment.history.overrides.recordForcedMembershipChange(source);
+    }
     return checkResult(
         submitAction(
                 source.pickActiveNode(deployment.random),

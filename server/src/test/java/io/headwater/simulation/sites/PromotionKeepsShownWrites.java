@@ -3,29 +3,30 @@ package io.headwater.simulation.sites;
 import io.headwater.record.Epochs;
 
 /**
- * Promise 4. An epoch starts with every write of a lower epoch that any sink has served, unless the
- * run had a forced command or a rollback of a whole site's disks. After a restore of a source, only
- * the sites that have kept their disks count. A removed site counts again for the writes that
- * follow its {@code sink add}.
+ * Promise 4. An epoch starts with every write of a lower epoch that any sink has served, unless
+ * {@link Overrides} explains its loss. A removed site counts again for the writes that follow its
+ * {@code sink add}.
  */
 final class PromotionKeepsShownWrites {
   private PromotionKeepsShownWrites() {}
 
   static void checkFork(CommitHistory history, PartitionHistory partition, EpochHistory promoted) {
-    if (history.quorumOverridden || isSeparateSource(partition, promoted)) {
-      return;
-    }
-    history.log.countEvent("unforced forks checked");
+    promoted.separateSource = isSeparateSource(partition, promoted);
+    history.log.countEvent(
+        history.quorumOverridden ? "forks checked after an override" : "unforced forks checked");
     for (PartitionLog sink : partition.logs) {
-      if (history.sourceRestored && sink.dataLossNanos >= 0) {
-        continue;
-      }
       for (KeyHistory key : partition.keys) {
         SourceWrite shown = key.getTimeline(sink.site).shownWrite;
         SourceWrite inherited = promoted.findInheritedWrite(key);
         if (shown.version.epoch() < promoted.epoch
             && !inherited.reflectsWrite(shown)
-            && !precedesAddition(shown, sink.site)) {
+            && !precedesAddition(shown, sink.site)
+            && !history.overrides.explainsLoss(
+                sink.site,
+                key,
+                partition.epochs.get(shown.version.epoch()),
+                shown.committedNanos,
+                promoted)) {
           history.log.reportViolation(
               PromotionKeepsShownWrites.class,
               "%s starts epoch=%s with %s, although %s has served %s"

@@ -52,6 +52,7 @@ final class SiteRestore {
 
   void startRestore(Runnable onEnded) {
     deployment.history.sourceRestored |= asSource;
+    deployment.history.overrides.setRestoreOverriding(site, false);
     deployment.operator.trackProcedure(() -> ended);
     pollAttempt(onEnded);
   }
@@ -117,7 +118,9 @@ final class SiteRestore {
         overrides && !force
             ? deployment.sites.stream().map(other -> other.name).toList()
             : List.of();
-    deployment.history.quorumOverridden |= overrides;
+    if (overrides) {
+      deployment.history.overrides.setRestoreOverriding(site, true);
+    }
     deployment.log.traceEvent(
         () ->
             "promote the restored %s, force=%s ignoredSites=%s"
