@@ -13,6 +13,7 @@
 | A new version for every such write during an outage | Each idempotent write of a long cut would become a key to repair. |
 
 - **Test.** `SiteWaitFreshnessTest.lostWriteThatChangedNothingFailsEveryWaitAfterTheRejoin`; all four cases failed before.
-- **Cost.** While a sink is silent, at most two more changes per second in an otherwise idle partition. Such a change aborts a transaction that watches its key.
+  `LostWriteListTest.listsAWriteThatChangedNoByteOnlyIfItsSourceWasCutOff` replaces a test that demanded an empty list after such a write in a cut, which is the cause of this bug.
+- **Cost.** While a sink is silent, at most two more changes per second in an otherwise idle partition. Such a change aborts a transaction that watches its key, and is listed even if the successor has not touched the key.
 - **Remains.** A full disk, a record above 1 MiB and a `FLUSHALL` of an empty partition get no new version. If the recent change is an expiry, nothing is listed, so only waits that began before the rejoin and the writing connection fail.
   A command whose condition fails, such as `SET NX`, counts as a read.

@@ -58,10 +58,7 @@ final class UnchangedWriteVersions {
         && writes.getRecords().entrySet().stream()
             .allMatch(write -> write.getValue() == null && confirmedKeys.contains(write.getKey()))
         && sinks.stream().anyMatch(this::mayFollowSuccessor)) {
-      confirmedKeys.stream()
-          .filter(this::isRewritable)
-          .findFirst()
-          .ifPresent(this::rewriteKey);
+      confirmedKeys.stream().filter(this::isRewritable).findFirst().ifPresent(this::rewriteKey);
     }
   }
 
@@ -69,8 +66,7 @@ final class UnchangedWriteVersions {
   private boolean mayFollowSuccessor(SinkTracker sink) {
     OutboundSession session = sink.findSession();
     return context.getDirective().isMember(sink.getName())
-        && (session == null
-            || !session.getLiveness().hasRecentPacket());
+        && (session == null || !session.getLiveness().hasRecentPacket());
   }
 
   private boolean isRewritable(Key key) {

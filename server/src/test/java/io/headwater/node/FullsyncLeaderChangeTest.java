@@ -74,17 +74,14 @@ class FullsyncLeaderChangeTest {
     transferLeadership("a");
 
     ReplicatedPartition leader = deployment.getCore(findLeader("a").name()).findPartition(0);
-    deployment.simulator.runUntil(
-        () -> countGroupsWithoutGap(leader) > 0, CoreDeployment.TIMEOUT);
+    deployment.simulator.runUntil(() -> countGroupsWithoutGap(leader) > 0, CoreDeployment.TIMEOUT);
     assertThat((double) countGroupsWithoutGap(leader) / Key.SLOT_GROUP_COUNT)
         .isGreaterThanOrEqualTo(completedFraction - 0.1);
   }
 
   private static long countGroupsWithoutGap(ReplicatedPartition leader) {
     LeaderView view = leader.findLeaderView();
-    return view == null
-        ? 0
-        : GROUP_KEYS.stream().filter(key -> !view.hasGap("b", key)).count();
+    return view == null ? 0 : GROUP_KEYS.stream().filter(key -> !view.hasGap("b", key)).count();
   }
 
   private void writeKeysInACut() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.partition.log.PartitionRole;
 import io.headwater.partition.log.PartitionState;
 import io.headwater.replication.lostwrites.ApplyResult;
+import io.headwater.replication.state.WriteSelection;
 import io.headwater.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,18 +44,26 @@ class LostWriteListTest {
     assertThat(sites.listGroups("a", LOST)).containsExactly("key");
   }
 
-  /** Site b adds a member that only site c has removed. That write has no effect to lose. */
-  @Test
-  void listsNothingAtAFormerSourceWhoseWritesChangedNoByte() {
+  /** In a cut, the source cannot tell whether a successor has removed the member. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsAWriteThatChangedNoByteOnlyIfItsSourceWasCutOff(boolean duringCut) {
     var sites = new TakeoverScript("");
     sites.runTransaction("a", "SADD set member other");
     sites.waitUntilStreaming("a");
-    sites.cutSites("a");
+    sites.runForSeconds(1);
+    if (duringCut) {
+      sites.cutSites("a");
+    }
     assertThat(sites.runTransaction("a", "SADD set member")).isEqualTo(":0");
+    sites.cutSites("a");
     sites.promoteIsolatedSite("b");
     sites.healLinks("b");
 
+    assertThat(sites.listGroups("a", LOST)).isEqualTo(duringCut ? List.of("set") : List.of());
+    sites.applyWrites(WriteSelection.DEFAULT, false);
     assertThat(sites.listGroups("a", LOST)).isEmpty();
+    assertThat(sites.runTransaction("a", "SCARD set")).isEqualTo(":2");
     assertThat(sites.runTransaction("a", "SISMEMBER set member")).isEqualTo(":1");
   }
 

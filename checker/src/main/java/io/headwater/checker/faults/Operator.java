@@ -88,8 +88,8 @@ public record Operator(
   }
 
   /**
-   * Returns the report, or the node's status if an earlier call has switched already. An error reply
-   * to that call fails the check, but the other checkers must still learn of the new source.
+   * Returns the report, or the node's status if an earlier call has switched already. An error
+   * reply to that call fails the check, but the other checkers must still learn of the new source.
    *
    * @param lastFailure that of the last call that can have committed, or null
    */

@@ -399,7 +399,9 @@ public final class LocalLeadership {
         failoverTimeNanos + (delayed ? MINORITY_LINK_FAILOVER_DELAY.toNanos() : 0));
   }
 
-  /** Returns whether {@code targetCount} of {@code nodeIds} may lack the CPUs for all their work. */
+  /**
+   * Returns whether {@code targetCount} of {@code nodeIds} may lack the CPUs for all their work.
+   */
   private boolean maySaturateNodes(List<Integer> nodeIds, long targetCount) {
     List<Measurements> measurements = nodeIds.stream().map(directory::getMeasurements).toList();
     // A pipelined batch is one operation, but many requests.

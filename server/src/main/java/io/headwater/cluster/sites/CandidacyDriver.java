@@ -62,10 +62,12 @@ final class CandidacyDriver {
   private static final Duration SOURCE_TIMEOUT = PauseDetector.MIN_PAUSE.plusMillis(500);
 
   /**
-   * The same if a node of the source is connected. That node has not been paused, so it notices only
-   * an outage of its majority for {@link RestartReadGate#MIN_OUTAGE}, which it sees up to 0.6 s late.
+   * The same if a node of the source is connected. That node has not been paused, so it notices
+   * only an outage of its majority for {@link RestartReadGate#MIN_OUTAGE}, which it sees up to 0.6
+   * s late.
    */
-  private static final Duration CONNECTED_SOURCE_TIMEOUT = RestartReadGate.MIN_OUTAGE.plusSeconds(1);
+  private static final Duration CONNECTED_SOURCE_TIMEOUT =
+      RestartReadGate.MIN_OUTAGE.plusSeconds(1);
 
   /** How long the partitions catch up before they get new answers. */
   private static final Duration FORK_TIMEOUT = Duration.ofSeconds(3);

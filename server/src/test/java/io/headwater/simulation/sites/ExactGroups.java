@@ -14,7 +14,11 @@ import java.util.Set;
  */
 final class ExactGroups {
   /** A verified state of one key at a replica. */
-  record Observation(SourceWrite write, EpochHistory.Position position, boolean hasTombstone, boolean quarantined) {}
+  record Observation(
+      SourceWrite write,
+      EpochHistory.Position position,
+      boolean hasTombstone,
+      boolean quarantined) {}
 
   /** Larger partitions compare only the keys that a batch has changed or should have changed. */
   private static final int MAX_SCANNED_KEY_COUNT = 64;
@@ -100,7 +104,8 @@ final class ExactGroups {
     SourceWrite expected = position.findWrite(key);
     ReplicaState.KeyView view = reader.readKey(key);
     if (view == null) {
-      return new Observation(expected, position, expected.record == null, key.isQuarantined(log.site));
+      return new Observation(
+          expected, position, expected.record == null, key.isQuarantined(log.site));
     }
     if (!Arrays.equals(view.record(), expected.record)) {
       reportViolation(

@@ -26,7 +26,8 @@ final class NoRefusalWithoutForce {
   /** A leader can refuse a key before any replica has applied its quarantine. */
   static void checkRefusal(CommitHistory history, ClientOperation operation) {
     PartitionLog log = operation.partitionLog;
-    EpochHistory promised = history.partitions.get(log.partition).epochs.get(log.state.getPromise());
+    EpochHistory promised =
+        history.partitions.get(log.partition).epochs.get(log.state.getPromise());
     for (KeyHistory key : operation.keys) {
       if (key.isQuarantined(log.site)
           || key.getTimeline(log.site).lastRefusalNanos >= operation.submittedNanos
@@ -44,7 +45,8 @@ final class NoRefusalWithoutForce {
     Position served = timeline.servedPosition;
     return served != null
         && !position.includesPosition(served, key)
-        && (history.overrides.wasRemovedAtSeparation(site, key, served.history(), position.history())
+        && (history.overrides.wasRemovedAtSeparation(
+                site, key, served.history(), position.history())
             || history.overrides.explainsLoss(
                 site, key, served.history(), timeline.servedPositionNanos, position.history()));
   }

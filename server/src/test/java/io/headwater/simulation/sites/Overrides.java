@@ -88,8 +88,7 @@ final class Overrides {
   boolean explainsLoss(
       Site sink, KeyHistory key, EpochHistory served, long stateNanos, EpochHistory later) {
     Separation separation = findSeparation(key, served, later);
-    return separation.exclusive.stream()
-            .anyMatch(epoch -> isForced(epoch) || epoch.separateSource)
+    return separation.exclusive.stream().anyMatch(epoch -> isForced(epoch) || epoch.separateSource)
         || isExplainedByRestore(sink, stateNanos, separation)
         || isExplainedByMembership(sink, separation)
         || isExplainedByRollback(stateNanos, separation);
@@ -130,7 +129,8 @@ final class Overrides {
             change ->
                 change.site.equals(epoch.source.site)
                     && epoch.epoch >= change.promise
-                    && epoch.findTakeover().forkNanos <= change.nanos + MAX_COMMAND_DELAY.toNanos());
+                    && epoch.findTakeover().forkNanos
+                        <= change.nanos + MAX_COMMAND_DELAY.toNanos());
   }
 
   /** The site has forgotten the states and the epochs that preceded its rollback. */
@@ -139,7 +139,8 @@ final class Overrides {
         .anyMatch(
             rollback ->
                 (stateNanos <= rollback.nanos
-                        && (separation.common == null || separation.common.forkNanos <= rollback.nanos))
+                        && (separation.common == null
+                            || separation.common.forkNanos <= rollback.nanos))
                     || separation.exclusive.stream()
                         .anyMatch(
                             epoch ->
@@ -169,7 +170,10 @@ final class Overrides {
 
   private Event createEvent(Site site) {
     long promise =
-        history.listLogs(site).stream().mapToLong(log -> log.state.getPromise()).max().orElseThrow();
+        history.listLogs(site).stream()
+            .mapToLong(log -> log.state.getPromise())
+            .max()
+            .orElseThrow();
     return new Event(site, promise, history.log.getNanoTime());
   }
 }

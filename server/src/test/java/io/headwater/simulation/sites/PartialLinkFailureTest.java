@@ -55,7 +55,13 @@ final class PartialLinkFailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 0, false", "10, 0.5, false", "8000, 0.2, false", "8000, 0.5, true", "8000, 0, true"})
+  @CsvSource({
+    "10, 0, false",
+    "10, 0.5, false",
+    "8000, 0.2, false",
+    "8000, 0.5, true",
+    "8000, 0, true"
+  })
   void delaysTheMoveToTheOnlyConnectedNodeOnlyIfItMaySaturate(
       int readsPerSecond, double cpuLoad, boolean delayed) {
     ScriptedSites sites =

@@ -162,9 +162,16 @@ final class SourceRestartTest {
   /** The leader proposes checkpoints for 2 s more, and the followers commit them on resuming. */
   @ParameterizedTest
   @CsvSource({
-    "READ, 0, false", "READ, 0.3, false", "READ, 0.6, false",
-    "UPDATE, 0, false", "UPDATE, 0.3, false", "UPDATE, 0.6, false",
-    "READ, 0, true", "READ, 0.6, true", "UPDATE, 0, true", "UPDATE, 0.6, true"
+    "READ, 0, false",
+    "READ, 0.3, false",
+    "READ, 0.6, false",
+    "UPDATE, 0, false",
+    "UPDATE, 0.3, false",
+    "UPDATE, 0.6, false",
+    "READ, 0, true",
+    "READ, 0.6, true",
+    "UPDATE, 0, true",
+    "UPDATE, 0.6, true"
   })
   void formerSourceRunsNoOperationAfterAPauseOfItsFollowers(
       Kind kind, double delaySeconds, boolean resetsLinks) {
