@@ -65,9 +65,9 @@ public final class SaturationBenchmark {
             deployment.getClientAddresses("site-a").stream()
                 .map(ClusterClient::parseAddress)
                 .toList());
-    benchmark.runStage("warm-up", 60, 1024, 0);
+    benchmark.runStage("warm-up", 90, 1024, 0);
     double peakRate = 0;
-    for (int inFlightCount : new int[] {1024, 4096, 16_384}) {
+    for (int inFlightCount : new int[] {1024, 8192, 32_768}) {
       List<Window> windows = benchmark.runStage("depth " + inFlightCount, 20, inFlightCount, 0);
       peakRate = Math.max(peakRate, computeMeanRate(windows));
     }
