@@ -43,7 +43,7 @@ The same miss takes [about 50 µs](store-cost.md#what-an-uncached-read-costs) in
   **Its cost in memory**, in pairs of pipelined `SET`s: new keys took 34.4, 31.3 and 31.5 instead of 30.9, 28.8 and 29.3 µs, and cached keys 25.8, 20.2 and 23.4 instead of 25.7, 20.1 and 22.1.
 - **Order.** Clients rely on the order of one slot. A mask of slot groups is free to compute, and with 256 partitions a group is one slot.
   Suspending inside `WritePipeline` would save a cache probe, but a resumed operation would have to be ordered with those that wait there, large ones included.
-- **Spare threads** replace a worker that the throttle delays, for at most 100 ms, in `WorkerPool.runBlocking`. The waiting partition itself still waits. Only the pool's test shows that; no throttled node was measured.
+- **Spare threads** replace a worker that waits for the throttle, a read or a checkpoint, in `WorkerPool.callBlocking`. The waiting partition itself still waits. Only the pool's test shows that; no throttled node was measured.
   There are at most 32, because each may hold a batch on the heap.
 - **A task per read** costs about 15% more sleeps of the read pool, as compared across two runs.
 
@@ -71,7 +71,17 @@ It made `status` and `/readyz` wrong in an overload. They count a partition as l
 | Spare threads for checkpoints and the throttle | 2; 6 |
 | No spare threads | 0 |
 
-The second prefetch also exceeded the reads that `KeyCountBoundTest` allows. So reads and checkpoints have no spare threads until `status` takes leadership from Raft, or a prefetched record is pinned until its write.
+The second prefetch also exceeded the reads that `KeyCountBoundTest` allows. Reads and checkpoints [got their spare threads back](../bugs/841-disk-waits-hold-workers.md) once `status` [waited for a long task](../bugs/840-long-task-counts-as-missing-leader.md).
+
+### Writes that miss after their prefetch
+
+Only the last option was built; [bug 843](../bugs/843-uncached-write-blocks-partition.md) has its numbers.
+
+| Option | Judgment |
+|---|---|
+| Pin prefetched records, or bound their bytes | It covers evictions, but neither pages nor undeclared keys. |
+| Suspend the write, prefetch the missing key, and run it again | One run per missing page is quadratic for a pipeline's batch, and an eviction can repeat for ever. |
+| **Run from memory, and at the first miss repeat on the read pool** | One repetition covers all three causes, with the ordering and validation that large writes already have. |
 
 ## Hit rate
 
@@ -113,4 +123,4 @@ Four fifths of their time in `pread` were for records, so the block cache holds 
 - Probing the runs and their indexes is a third of a miss on the machines. Of that, the table cache is 3 to 5 points, and 14 in a source's catch-up, where over half of it reopened files. It disappears with a limit of 8,000 open files per replica.
 - Hits on compressed entries take 5% of a node's CPU time, because a write decompresses the previous record for its delta.
 - A new leader starts with an empty cache.
-- A full write buffer still holds a shared worker, and so do reads that no prefetch covers: evicted keys, the expiry index, the purge of tombstones, pages, a script's undeclared keys, and a follower's rebase of a record above 64 KiB.
+- A partition [still waits](../bugs/844-background-deletes-read-on-scheduler.md) for a full write buffer, the reads of background deletes, and a follower's rebase of a record above 64 KiB.

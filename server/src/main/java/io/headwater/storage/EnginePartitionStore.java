@@ -124,6 +124,16 @@ final class EnginePartitionStore extends AbstractPartitionView implements Partit
   }
 
   @Override
+  public @Nullable KeyState getStateFromMemory(Key key) {
+    return keyRows.getState(key, /* memoryOnly= */ true);
+  }
+
+  @Override
+  public @Nullable KeyMetadata getMetadataFromMemory(Key key) {
+    return keyRows.getMetadata(key, /* memoryOnly= */ true);
+  }
+
+  @Override
   public List<@Nullable KeyState> getStates(List<Key> keys) {
     return this.<KeyState>readKeys(keys, keyRows::useCachedState, this::getState);
   }

@@ -50,13 +50,18 @@ final class KeyRows {
   }
 
   @Nullable KeyState getState(Key key) {
+    return getState(key, /* memoryOnly= */ false);
+  }
+
+  /** With {@code memoryOnly}, this reads through the engine's {@link MemoryView}. */
+  @Nullable KeyState getState(Key key, boolean memoryOnly) {
     KeyState state = useCachedState(key);
     if (state != null) {
       return state;
     }
     CachedMetadata prefetched = getShard(key).getPrefetchedMetadata(cacheOwner, key);
     if (prefetched == null || hasRecord(prefetched.metadata())) {
-      return loadState(key, /* absenceCached= */ false);
+      return loadState(key, /* absenceCached= */ false, memoryOnly);
     }
     return prefetched.metadata() == null ? null : new KeyState(prefetched.metadata(), null);
   }
@@ -74,7 +79,7 @@ final class KeyRows {
     if (record != null || getShard(key).isMissing(cacheOwner, key)) {
       return record;
     }
-    KeyState state = loadState(key, /* absenceCached= */ true);
+    KeyState state = loadState(key, /* absenceCached= */ true, /* memoryOnly= */ false);
     return state == null ? null : state.record();
   }
 
@@ -84,7 +89,8 @@ final class KeyRows {
     if (patch != null) {
       return patch;
     }
-    LoadedState loaded = loadRows(key, /* absenceCached= */ false, /* cacheUsed= */ false);
+    LoadedState loaded =
+        loadRows(key, /* absenceCached= */ false, /* cacheUsed= */ false, /* memoryOnly= */ false);
     if (loaded == null) {
       throw new DamagedDataException("key=%s has lost its record".formatted(key));
     }
@@ -92,8 +98,16 @@ final class KeyRows {
   }
 
   @Nullable KeyMetadata getMetadata(Key key) {
+    return getMetadata(key, /* memoryOnly= */ false);
+  }
+
+  @Nullable KeyMetadata getMetadata(Key key, boolean memoryOnly) {
     CachedMetadata cached = getShard(key).getMetadata(cacheOwner, key);
-    return cached != null ? cached.metadata() : buffer.getCurrentView().getMetadata(key);
+    return cached != null ? cached.metadata() : getView(memoryOnly).getMetadata(key);
+  }
+
+  private BufferedView getView(boolean memoryOnly) {
+    return memoryOnly ? buffer.getCurrentMemoryView() : buffer.getCurrentView();
   }
 
   /**
@@ -191,17 +205,18 @@ final class KeyRows {
     cacheOwner = cache.createOwner();
   }
 
-  private @Nullable KeyState loadState(Key key, boolean absenceCached) {
-    LoadedState loaded = loadRows(key, absenceCached, /* cacheUsed= */ true);
+  private @Nullable KeyState loadState(Key key, boolean absenceCached, boolean memoryOnly) {
+    LoadedState loaded = loadRows(key, absenceCached, /* cacheUsed= */ true, memoryOnly);
     return loaded == null ? null : loaded.state;
   }
 
-  private @Nullable LoadedState loadRows(Key key, boolean absenceCached, boolean cacheUsed) {
+  private @Nullable LoadedState loadRows(
+      Key key, boolean absenceCached, boolean cacheUsed, boolean memoryOnly) {
     int owner = startLoad();
     BooleanSupplier unchanged = buffer.watchKey(key);
     LoadedState loaded;
     try {
-      loaded = readRows(buffer.getCurrentView(), key, cacheUsed);
+      loaded = readRows(getView(memoryOnly), key, cacheUsed);
     } catch (DamagedDataException exception) {
       // A checkpoint during the read looks like damage. In a snapshot only real damage does.
       try (WriteBuffer.Snapshot snapshot = buffer.openSnapshot()) {

@@ -37,6 +37,16 @@ public interface PartitionStore extends PartitionView {
   @Nullable KeyState findCachedState(Key key);
 
   /**
+   * Like {@link #getState}, but never waits for the disk.
+   *
+   * @throws MemoryView.UncachedRowException if it would
+   */
+  @Nullable KeyState getStateFromMemory(Key key);
+
+  /** Like {@link #getStateFromMemory}, for {@link #getMetadata}. */
+  @Nullable KeyMetadata getMetadataFromMemory(Key key);
+
+  /**
    * Returns the patch of {@code key}, which must have a record. Unless it is cached, this reads the
    * record, because other replicas will store the result without a check.
    */

@@ -59,6 +59,31 @@ public final class PendingState implements KeyStates {
     return metadata == null ? 0 : metadata.recordBytes();
   }
 
+  /** Like {@link #getRecordBytes}, but returns 0 if that needs the disk. */
+  public int getCachedRecordBytes(Key key) {
+    loadedStates.setMemoryOnly(true);
+    try {
+      return getRecordBytes(key);
+    } catch (UncachedKeyException _) {
+      return 0;
+    } finally {
+      loadedStates.setMemoryOnly(false);
+    }
+  }
+
+  /**
+   * Runs {@code action}, in which a prefetch omits the keys that need the disk, and their reads
+   * throw {@link UncachedKeyException}.
+   */
+  public void runFromMemory(Runnable action) {
+    loadedStates.setMemoryOnly(true);
+    try {
+      action.run();
+    } finally {
+      loadedStates.setMemoryOnly(false);
+    }
+  }
+
   /** Reads {@code keys} in one storage call, for the {@link #getKeyState} calls of this entry. */
   public void prefetchKeys(List<Key> keys) {
     prefetchKeys(new KeyReads(keys, List.of()));

@@ -18,6 +18,8 @@ public enum CostClass {
   READ_POOL(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
   /** For a read-only script that outlasts its time slice, but needs little work and memory. */
   SCRIPT(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
+  /** For a small write that needs the disk for a key that no prefetch has loaded. */
+  DISK(WorkMeter.SHARED_THREAD_UNITS, Kind.SMALL_REQUEST),
   /** For a large record and little work. */
   LARGE(4 * WorkMeter.SHARED_THREAD_UNITS, Kind.SHORT_REQUEST),
   /** For any amount of work and little memory. */
@@ -61,7 +63,7 @@ public enum CostClass {
 
   /** See {@link Keyspace#isTimeSliced}. */
   public boolean isTimeSliced(Operation operation) {
-    return (this == READ_POOL || this == LARGE) && operation.containsScript();
+    return (this == READ_POOL || this == DISK || this == LARGE) && operation.containsScript();
   }
 
   /**
@@ -69,7 +71,7 @@ public enum CostClass {
    */
   public CostClass selectNextClass(boolean workExceeded) {
     return switch (this) {
-      case EVENT_LOOP, READ_POOL, SCRIPT -> workExceeded ? SLOW : LARGE;
+      case EVENT_LOOP, READ_POOL, SCRIPT, DISK -> workExceeded ? SLOW : LARGE;
       case LARGE -> workExceeded ? SLOW : UNLIMITED;
       case SLOW -> MODERATE;
       case MODERATE, UNLIMITED -> UNLIMITED;

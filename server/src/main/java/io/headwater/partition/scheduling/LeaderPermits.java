@@ -21,10 +21,14 @@ public final class LeaderPermits {
   private final ClassPermits moderate = new ClassPermits(1, 1);
   private final ClassPermits unlimited = new ClassPermits(Math.clamp(coreCount / 2, 1, 4), 1);
 
+  /** Its runs take as long as uncached reads, and queue with those. */
+  private final ClassPermits disk = new ClassPermits(0, Math.clamp(2L * coreCount, 12, 32));
+
   public ClassPermits getClassPermits(CostClass costClass) {
     return switch (costClass) {
       case LARGE -> large;
       case SCRIPT -> script;
+      case DISK -> disk;
       case SLOW -> slow;
       case MODERATE -> moderate;
       case UNLIMITED -> unlimited;

@@ -10,7 +10,6 @@ import io.headwater.partition.leader.ReplicaView;
 import io.headwater.partition.scheduling.CostClass;
 import io.headwater.partition.scheduling.LeaderPermit;
 import io.headwater.record.Key;
-import io.headwater.record.KeyMetadata;
 import io.headwater.record.Slots;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.wal.DiskFullException;
@@ -20,14 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes write operations with large inputs or a high cost on the read pool, so that the
- * partition serves other slots meanwhile. Later operations of the same slot wait, which keeps their
- * order and the inputs unchanged. A node holds few such results at a time per {@link CostClass}.
- * The spilled pages of a result are logged before it, while its slot still waits.
+ * Executes write operations with large inputs, a high cost or uncached keys on the read pool, so
+ * that the partition serves other slots meanwhile. Later operations of the same slot wait, which
+ * keeps their order and the inputs unchanged. A node holds few such results at a time per {@link
+ * CostClass}. The spilled pages of a result are logged before it, while its slot still waits.
  */
 final class LargeOperations {
   static final int MIN_INPUT_BYTES = 1 << 20;
@@ -46,6 +46,10 @@ final class LargeOperations {
   private static final class Execution {
     final Operation operation;
     final CostClass costClass;
+
+    /** Whether it has returned from the read pool at least once. */
+    final AtomicBoolean finished = new AtomicBoolean();
+
     boolean running;
     @Nullable OptimisticReads reads;
     @Nullable PageSpooler spooler;
@@ -83,6 +87,10 @@ final class LargeOperations {
 
   private final BitSet blockedSlots = new BitSet();
   private final Map<Operation, CostClass> requiredClasses = new WeakHashMap<>();
+
+  /** For each operation of {@link CostClass#DISK}, the first key for which it needed the disk. */
+  private final Map<Operation, Key> uncachedKeys = new WeakHashMap<>();
+
   private boolean aborted;
 
   /** {@code resumeOperations} gets the deferred operations back whenever an execution ends. */
@@ -107,6 +115,14 @@ final class LargeOperations {
     return !exceedsKeyLimit(operation)
         && (hasResult(operation)
             || (findRequiredClass(operation) == null && !isBlocked(operation)));
+  }
+
+  /**
+   * Returns whether {@code operation} moves to the read pool if it needs the disk. A batch of
+   * deletes would hold the writes of all its slots there, and lose its parallel reads.
+   */
+  boolean mayDeferReads(Operation operation) {
+    return operation.isAtomic() && !operation.getKeys().isEmpty() && !hasResult(operation);
   }
 
   boolean isIdle() {
@@ -136,6 +152,13 @@ final class LargeOperations {
       enterCostClass(operation, costClass);
     }
     return costClass != null;
+  }
+
+  /** Takes {@code operation}, which needs the disk for {@code key}. */
+  void deferUncachedOperation(Operation operation, Key key) {
+    uncachedKeys.put(operation, key);
+    requiredClasses.put(operation, CostClass.DISK);
+    enterCostClass(operation, CostClass.DISK);
   }
 
   /** Takes {@code operation}, which has outlasted its time slice. */
@@ -308,8 +331,7 @@ final class LargeOperations {
     }
     long inputBytes = operation.getArgumentBytes();
     for (Key key : operation.getKeys()) {
-      KeyMetadata metadata = leader.getPendingState().getKeyMetadata(key);
-      inputBytes += metadata == null ? 0 : metadata.recordBytes();
+      inputBytes += leader.getPendingState().getCachedRecordBytes(key);
     }
     return inputBytes >= MIN_INPUT_BYTES ? CostClass.LARGE : null;
   }
@@ -334,6 +356,26 @@ final class LargeOperations {
                   executeOperation(execution.operation, execution.costClass, reads, spooler);
               replica.getScheduler().execute(() -> finishExecution(execution, outcome));
             });
+    if (execution.costClass == CostClass.DISK) {
+      scheduleReadTimeout(execution);
+    }
+  }
+
+  /** See {@link Prefetcher#TIMEOUT}. */
+  private void scheduleReadTimeout(Execution execution) {
+    Key key = Objects.requireNonNull(uncachedKeys.get(execution.operation));
+    // The timer must not keep the operation and its result on the heap.
+    AtomicBoolean finished = execution.finished;
+    ReplicaView replica = leader.getReplica();
+    replica
+        .getScheduler()
+        .schedule(
+            Prefetcher.TIMEOUT,
+            () -> {
+              if (!finished.get()) {
+                leader.getScheduler().runTask(() -> replica.getStore().getState(key));
+              }
+            });
   }
 
   private Outcome executeOperation(
@@ -353,6 +395,9 @@ final class LargeOperations {
               // Small records are not announced one by one.
               RequestBudget.getCurrent().checkLimit(keyspace.countBytes());
               keyspace.encodeChanges();
+              if (costClass == CostClass.DISK) {
+                keyspace.loadChangedKeys();
+              }
             }
           });
       return new Result(keyspace);
@@ -409,6 +454,7 @@ final class LargeOperations {
 
   private void finishExecution(Execution execution, Outcome outcome) {
     execution.running = false;
+    execution.finished.set(true);
     if (aborted) {
       abortOperations();
       return;

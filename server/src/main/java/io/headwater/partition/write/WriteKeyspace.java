@@ -313,6 +313,20 @@ final class WriteKeyspace implements Keyspace {
     return freedBytes <= 0 || writtenBytes > Math.max(freedBytes, MAX_SMALL_REWRITE_BYTES);
   }
 
+  /** Makes the reads that {@link #writeChanges} needs, which must not be abandoned. */
+  void loadChangedKeys() {
+    writes
+        .getRecords()
+        .forEach(
+            (key, record) -> {
+              if (record == null) {
+                states.getKeyMetadata(key);
+              } else {
+                states.getKeyState(key);
+              }
+            });
+  }
+
   /** Computes the deltas that {@link #writeChanges} would otherwise compute. */
   void encodeChanges() {
     Map<Key, byte @Nullable []> encoded = new HashMap<>();

@@ -6,6 +6,8 @@ import io.headwater.keyspace.TimeSliceException;
 import io.headwater.keyspace.WorkMeter;
 import io.headwater.partition.leader.EntryReservation;
 import io.headwater.partition.leader.PartitionLeader;
+import io.headwater.partition.leader.PendingState;
+import io.headwater.partition.leader.UncachedKeyException;
 import io.headwater.record.Key;
 import io.headwater.record.Version;
 import io.headwater.runtime.Clock;
@@ -186,7 +188,7 @@ public final class WritePipeline {
     scheduleProposal();
   }
 
-  /** Loads the keys of the next entry. */
+  /** Loads those keys of the next entry that are in memory. */
   private void prefetchKeys() {
     KeyReads reads = new KeyReads();
     int keyCount = 0;
@@ -195,12 +197,43 @@ public final class WritePipeline {
         count < MAX_ENTRY_OPERATIONS && keyCount < MAX_ENTRY_KEY_READS && upcoming.hasNext();
         count++) {
       Operation operation = upcoming.next();
-      if (largeOperations.needsKeyReads(operation)) {
+      if (largeOperations.needsKeyReads(operation) && largeOperations.mayDeferReads(operation)) {
         keyCount += operation.getKeys().size();
         Prefetcher.addReads(operation, reads);
       }
     }
-    leader.getPendingState().prefetchKeys(reads);
+    PendingState pending = leader.getPendingState();
+    pending.runFromMemory(() -> pending.prefetchKeys(reads));
+  }
+
+  /**
+   * Runs {@code operation} on the partition's scheduler, unless {@code keyspace} is its result
+   * already. Returns the units of work.
+   *
+   * @throws UncachedKeyException if it should wait for the disk on the read pool instead
+   */
+  private long executeOperation(Operation operation, WriteKeyspace keyspace, boolean executed) {
+    PendingState pending = leader.getPendingState();
+    long maxUnits =
+        keyspace.isTimeSliced() ? WorkMeter.SHARED_THREAD_UNITS : WorkMeter.UNLIMITED_UNITS;
+    if (largeOperations.mayDeferReads(operation)) {
+      return WorkMeter.runWithLimit(
+          maxUnits,
+          () ->
+              pending.runFromMemory(
+                  () -> {
+                    operation.execute(keyspace);
+                    if (keyspace.checkLimits() == null) {
+                      keyspace.loadChangedKeys();
+                    }
+                  }));
+    }
+    if (largeOperations.needsKeyReads(operation)) {
+      KeyReads reads = new KeyReads();
+      Prefetcher.addReads(operation, reads);
+      pending.prefetchKeys(reads);
+    }
+    return executed ? 0 : WorkMeter.runWithLimit(maxUnits, () -> operation.execute(keyspace));
   }
 
   /**
@@ -249,14 +282,7 @@ public final class WritePipeline {
       Failure failure;
       long byteCount = 0;
       try {
-        if (executed == null) {
-          entryUnits +=
-              WorkMeter.runWithLimit(
-                  keyspace.isTimeSliced()
-                      ? WorkMeter.SHARED_THREAD_UNITS
-                      : WorkMeter.UNLIMITED_UNITS,
-                  () -> operation.execute(keyspace));
-        }
+        entryUnits += executeOperation(operation, keyspace, executed != null);
         failure = keyspace.checkLimits();
         if (failure == null) {
           byteCount = keyspace.countBytes();
@@ -265,6 +291,9 @@ public final class WritePipeline {
         }
       } catch (TimeSliceException _) {
         largeOperations.deferSlowOperation(waitingOperations.remove());
+        break;
+      } catch (UncachedKeyException miss) {
+        largeOperations.deferUncachedOperation(waitingOperations.remove(), miss.key);
         break;
       } catch (DamagedDataException damage) {
         throw damage;
