@@ -15,6 +15,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -231,6 +232,28 @@ public final class ClusterClient implements AutoCloseable {
     var result = new CompletableFuture<List<InetSocketAddress>>();
     eventLoop.execute(() -> requestSlotMap(() -> result.complete(slotMap.listLeaders())));
     return result;
+  }
+
+  /**
+   * Finds the nodes that have answered no waiting command for {@code minSilence}. If the slot map
+   * lists only other leaders, their commands fail without a call of a {@link TimeoutListener};
+   * otherwise the map is refreshed. Call it on the event loop.
+   */
+  public void disconnectReplacedNodes(Duration minSilence) {
+    long nowNanos = System.nanoTime();
+    List<InetSocketAddress> silentNodes =
+        connections.entrySet().stream()
+            .filter(entry -> entry.getValue().measureSilenceNanos(nowNanos) > minSilence.toNanos())
+            .map(Map.Entry::getKey)
+            .toList();
+    List<InetSocketAddress> leaders = silentNodes.isEmpty() ? List.of() : slotMap.listLeaders();
+    for (InetSocketAddress node : silentNodes) {
+      if (leaders.isEmpty() || leaders.contains(node)) {
+        slotMapStale = true;
+      } else {
+        getConnection(node).failConnection("silent, and no longer a leader");
+      }
+    }
   }
 
   /** Closes the connections and fails unfinished commands. */

@@ -58,6 +58,7 @@ final class NodeConnection {
   private boolean tlsHandshakePending;
   private @Nullable String failureCause;
   private long failureNanos;
+  private long lastReplyNanos = System.nanoTime();
 
   /** The channel is added to {@code openChannels}, because it can outlive this connection. */
   NodeConnection(
@@ -106,8 +107,18 @@ final class NodeConnection {
     return failureNanos;
   }
 
+  /** Returns for how long commands have been waiting without any reply, or 0 if none waits. */
+  long measureSilenceNanos(long nowNanos) {
+    Transmission oldest = findOldestTransmission();
+    if (oldest == null) {
+      return 0;
+    }
+    long sendNanos = oldest.deadlineNanos() - options.replyTimeout().toNanos();
+    return Math.min(nowNanos - sendNanos, nowNanos - lastReplyNanos);
+  }
+
   void checkTimeout(long nowNanos) {
-    Transmission oldest = inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
+    Transmission oldest = findOldestTransmission();
     if (oldest != null && nowNanos - oldest.deadlineNanos() > 0) {
       for (Transmission transmission : inFlight) {
         Runnable closeAction = transmission.handler().onTimeout();
@@ -140,6 +151,10 @@ final class NodeConnection {
     while (!unsent.isEmpty()) {
       unsent.remove().handler().onFailure(Outcome.NOT_APPLIED, cause);
     }
+  }
+
+  private @Nullable Transmission findOldestTransmission() {
+    return inFlight.isEmpty() ? unsent.peek() : inFlight.peek();
   }
 
   private Transmission createTransmission(byte[][] command, ResultHandler handler) {
@@ -235,6 +250,7 @@ final class NodeConnection {
   }
 
   private void handleReply(@Nullable Object value) {
+    lastReplyNanos = System.nanoTime();
     Transmission transmission = inFlight.poll();
     if (transmission == null) {
       failConnection("reply without a command");

@@ -147,6 +147,41 @@ class ClusterClientTest {
     }
   }
 
+  @Test
+  void failsTheCommandsOfASilentNodeOnlyAfterItHasLostItsSlots() throws Exception {
+    var eventLoop = ClusterClient.createEventLoop("test-client");
+    var options = ClientOptions.DEFAULT.withTimeouts(Duration.ofHours(1), Duration.ZERO);
+    try (var silent = new ScriptedServer(_ -> "");
+        var seed = new ScriptedServer(_ -> OK);
+        var client = new ClusterClient(List.of(seed.getAddress()), options, eventLoop)) {
+      Runnable check = () -> client.disconnectReplacedNodes(Duration.ZERO);
+      seed.slotsReply = formatSlotsReply(silent);
+      client.refreshSlots().get();
+      var write = client.sendToLeader("SET", "foo", "1");
+      while (silent.commands.isEmpty()) {
+        Thread.sleep(1);
+      }
+      eventLoop.submit(check).get();
+      assertThat(write).isNotDone();
+
+      seed.slotsReply = formatSlotsReply(seed);
+      while (!write.isDone()) {
+        eventLoop.submit(check).get();
+        Thread.sleep(1);
+      }
+      assertThat(write.get().outcome()).isEqualTo(Outcome.UNKNOWN);
+      assertThat(client.sendToLeader("SET", "foo", "2").get().isSuccess()).isTrue();
+      assertThat(seed.commands).containsExactly("SET foo 2");
+    } finally {
+      var _ = eventLoop.shutdownGracefully();
+    }
+  }
+
+  private static String formatSlotsReply(ScriptedServer leader) {
+    return "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:%d\r\n"
+        .formatted(leader.getAddress().getPort());
+  }
+
   private static ClusterClient createClient(ScriptedServer seed, ClientOptions options) {
     return new ClusterClient(List.of(seed.getAddress()), options);
   }

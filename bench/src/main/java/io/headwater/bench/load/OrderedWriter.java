@@ -15,7 +15,8 @@ import java.net.InetSocketAddress;
  * retried with the key's latest version, which supersedes it.
  *
  * <p>A write that timed out could take effect after one on a newer connection. Its key's writes
- * therefore fail without being sent until the node has closed the old connection.
+ * therefore fail without being sent until the node has closed the old connection. A silent node
+ * that has lost all of its leaders is not awaited: it redirects what it reads later.
  */
 final class OrderedWriter {
   private static final long RETRY_DELAY_MILLIS = 10;

@@ -9,6 +9,7 @@ import io.headwater.client.ClusterClient;
 import io.headwater.workload.GameWorkload;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class StreamLoad {
   private static final long TICK_NANOS = 1_000_000;
   private static final long PROBE_INTERVAL_NANOS = 10_000_000;
+
+  private static final long SILENCE_CHECK_INTERVAL_NANOS = 250_000_000;
+
+  /** Longer than an election, and shorter than {@link #MAX_BACKLOG_SECONDS}. */
+  private static final Duration MIN_NODE_SILENCE = Duration.ofSeconds(1);
 
   /** Over all streams. */
   private static final int LAG_SAMPLES_PER_SECOND = 400;
@@ -47,7 +53,7 @@ final class StreamLoad {
   private final double hotKeyProbability;
   private final boolean leadersRecorded;
   private final ClusterClient writeClient;
-  private final ClusterClient sourceReadClient;
+  private final List<ClusterClient> readClients;
   private final OrderedWriter writer;
   private final List<CheckedReader> readers = new ArrayList<>();
   private final List<LagProbe> lagProbes = new ArrayList<>();
@@ -64,6 +70,7 @@ final class StreamLoad {
   private long lastExcessLagMillis = Long.MIN_VALUE;
   private long nextTickNanos;
   private long nextProbeNanos = Long.MIN_VALUE;
+  private long nextSilenceCheckNanos = Long.MIN_VALUE;
 
   /** Starts the load at the beginning of the warm-up; {@code readClients} has one per site. */
   StreamLoad(
@@ -84,7 +91,7 @@ final class StreamLoad {
     hotKeyProbability = streamIndex == 0 ? plan.load().hotKeyPercent() * streamCount / 100.0 : 0;
     leadersRecorded = plan.schedule().fault() != BenchmarkPlan.Fault.NONE;
     this.writeClient = writeClient;
-    sourceReadClient = readClients.get(KeyHistory.SOURCE_INDEX);
+    this.readClients = readClients;
     writer = new OrderedWriter(writeClient, eventLoop, keys, recording);
     for (int site = 0; site < readClients.size(); site++) {
       var reader =
@@ -152,6 +159,11 @@ final class StreamLoad {
     }
     writeSchedule.issueDueRequests(nowNanos, this::issueWrite);
     readSchedule.issueDueRequests(nowNanos, this::issueRead);
+    if (nowNanos >= nextSilenceCheckNanos) {
+      nextSilenceCheckNanos = nowNanos + SILENCE_CHECK_INTERVAL_NANOS;
+      writeClient.disconnectReplacedNodes(MIN_NODE_SILENCE);
+      readClients.forEach(client -> client.disconnectReplacedNodes(MIN_NODE_SILENCE));
+    }
     if (nowNanos >= nextProbeNanos) {
       nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
       lagMillis = lagProbes.stream().mapToLong(LagProbe::measureLag).max().orElse(0);
@@ -231,7 +243,7 @@ final class StreamLoad {
     }
     KeyHistory history = selectKey(this::sampleReadKey);
     LoadRecording.Leader leader =
-        site == KeyHistory.SOURCE_INDEX ? findLeader(sourceReadClient, history) : null;
+        site == KeyHistory.SOURCE_INDEX ? findLeader(readClients.get(site), history) : null;
     unfinishedReadCounts[site]++;
     readers
         .get(site)
