@@ -161,6 +161,11 @@ final class OutboundSession {
     };
   }
 
+  /** Returns whether the sink has yet to report what it holds. */
+  boolean isOpening() {
+    return phase instanceof Opening;
+  }
+
   double getRepairedFraction() {
     return phase instanceof Streaming ? sink.getRepairProgress().computeSentFraction() : 0;
   }

@@ -443,10 +443,17 @@ final class SinkTracker {
             completeThrough.getEarliestWallMillis(context.getClock()),
             completeThrough.getAgeMillis(context.getClock()),
             session == null ? 0 : session.getRepairedFraction(),
-            silent
-                ? ReplicationStatus.State.selectByGap(session == null || session.hasGap())
-                : null);
+            silent ? ReplicationStatus.State.selectByGap(expectsGap(session)) : null);
     return silent ? continuity.applyTo(progress, record.learner) : progress;
+  }
+
+  /** Until the sink has answered, its last acknowledgement and the queue decide. */
+  private boolean expectsGap(@Nullable OutboundSession session) {
+    return session == null || session.isOpening()
+        ? record.learner
+            || record.backlogDropped
+            || record.streamPosition.isAfter(record.completePosition)
+        : session.hasGap();
   }
 
   ReplicationStatus.Sink getStatus() {

@@ -126,9 +126,9 @@ function createSinkCard(status, name, sink, rows) {
   return card;
 }
 
-/** @type {(promotion: Promotion) => HTMLElement} */
-function createPromotionCard(promotion) {
-  const title = `Takeover from ${promotion.previous_source} · epoch ${promotion.epoch}`;
+/** @type {(promotion: Promotion, currentEpoch: number) => HTMLElement} */
+function createPromotionCard(promotion, currentEpoch) {
+  const title = `${promotion.epoch < currentEpoch ? "Earlier takeover" : "Takeover"} from ${promotion.previous_source} · epoch ${promotion.epoch}`;
   const removedRows = (promotion.unfenced_removed_sites ?? [])
       .map(({site, start}) => [`Writes at removed ${site}`, `may be lost since ${formatTimestamp(start)}`]);
   const revocableNotes = promotion.revocable ? [createElement("p", "note",
@@ -143,9 +143,9 @@ function createPromotionCard(promotion) {
       [formatQuantity((Date.parse(end) - Date.parse(start)) / 1000, SECONDS), "loss window"],
       [["Start", formatTimestamp(start)], ["End", formatTimestamp(end)],
         ...removedRows]);
-  if (!fenced) {
-    card.append(createElement("p", "note", "A site that has not been reached may still accept writes, which extends the window."));
-  }
+  card.append(createElement("p", "note", fenced
+      ? "The window is an upper bound. It can include time in which the former source was down."
+      : "A site that has not been reached may still accept writes, which extends the window."));
   card.append(...revocableNotes);
   return card;
 }
@@ -160,7 +160,7 @@ function renderSites(status) {
     : [createSinkCard(status, status.site, status,
         [["Keys", formatSum(status, formatCount(status.key_count))], ...describeSite(status)])];
   setChildren("sites", createSourceCard(status), ...sinkCards,
-      ...(status.promotion ? [createPromotionCard(status.promotion)] : []));
+      ...(status.promotion ? [createPromotionCard(status.promotion, status.epoch)] : []));
 }
 
 /** @type {(node: NodeStatus) => {label: string, alert: string} | undefined} */
@@ -215,7 +215,7 @@ function describeUnresolvedKeys(status, field, label) {
   const ownCount = status.sinks.reduce((count, sink) => count - sink[field], status[field]);
   return [{name: status.site, count: ownCount}, ...status.sinks.map(sink => ({name: sink.name, count: sink[field]}))]
       .filter(site => site.count > 0)
-      .map(site => `${site.name} holds ${formatCount(site.count)} keys of unresolved ${label}. Run "headwater lost-writes list" there.`);
+      .map(site => `${site.name} holds ${formatCount(site.count)} ${site.count === 1 ? "key" : "keys"} of unresolved ${label}. Run "headwater lost-writes list" there.`);
 }
 
 /**

@@ -123,15 +123,28 @@ function createEqualityBadge(sites) {
     : sites.every(({key}) => key) ? [createBadge("ok", "equal at all sites")] : [];
 }
 
+/** @type {(site: string) => HTMLElement} */
+const createSilenceBadge = site =>
+  lastRefresh?.status.reaches_majority === false ? createBadge("neutral", "unknown; this node cannot reach most of its peers")
+  : isBehindFullLink(site) ? createBadge("warning", "no answer; the link is full")
+  : createBadge("error", "no answer");
+
 /** @type {(entry: KeyEntry) => HTMLElement} */
 const createVersionRow = ({site, key}) => createRow("td", !key
-  ? [site, "–", isBehindFullLink(site) ? createBadge("warning", "no answer; the link is full") : createBadge("error", "no answer")]
+  ? [site, "–", createSilenceBadge(site)]
   : [site, key.source ? "source" : "sink", key.serving ? key.state : `${key.state}, not served`, key.version,
     key.checksum, key.record_bytes, key.complete_position, key.expires_at].map(value => String(value ?? "–")));
 
+/**
+ * Decodes the escapes of the busiest keys, which stand for a backslash or a byte outside printable ASCII.
+ * @type {(key: string) => number[]}
+ */
+const parseKey = key => key.split(/\\x(5c|7f|[0189a-f][0-9a-f])/).flatMap((part, index) =>
+  index % 2 === 1 ? [parseInt(part, 16)] : [...new TextEncoder().encode(part)]);
+
 /** @type {(key: string) => Promise<HTMLElement[]>} */
 async function fetchKeyResult(key) {
-  const keyBytes = new TextEncoder().encode(key);
+  const keyBytes = parseKey(key);
   if (keyBytes.length > MAX_KEY_BYTES) {
     return [createElement("p", "note",
         `The key has ${formatCount(keyBytes.length)} bytes; the limit is ${formatCount(MAX_KEY_BYTES)}.`)];

@@ -91,6 +91,28 @@ class CatchUpProgressTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayIsNeverReportedAsAFullsync(boolean crashesSourceNode) {
+    CoreDeployment deployment = startSites(24, "");
+    deployment.cutSite("a");
+    writeRandomValues(deployment, "key", 8000, 1000);
+    healSlowLink(deployment, 125_000);
+    if (crashesSourceNode) {
+      deployment.waitForStatus("a-2", status -> getReplayProgress(status) > 0.3);
+      deployment.crashNode("a-1");
+    }
+
+    for (int sample = 0; sample < 60; sample++) {
+      deployment.simulator.runFor(Duration.ofMillis(250));
+      for (String node : List.of("a-2", "b-1")) {
+        Progress progress = getProgress(deployment.getStatus(node));
+        assertThat(progress.state()).as("%s: %s", node, progress).isNotEqualTo(State.FULLSYNC);
+      }
+    }
+    assertThat(getReplayProgress(deployment.getStatus("a-2"))).isBetween(0.1, 0.99);
+  }
+
   @Test
   void restartedSourceNodeReportsTheReplayProgressOfItsPeers() {
     CoreDeployment deployment = startSites(24, "");

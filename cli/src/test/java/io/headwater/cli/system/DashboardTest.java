@@ -108,7 +108,7 @@ class DashboardTest {
     browser.awaitText("#sites", "the nodes of site-a are down");
     deployment.runOnSite("start", SOURCE);
     browser.awaitText("#alerts", "site-a holds 100 keys of unresolved lost writes");
-    browser.awaitText("#sites", "epoch 2 final");
+    browser.awaitText("#sites", "epoch 2 final", "upper bound");
   }
 
   @Test
@@ -119,6 +119,22 @@ class DashboardTest {
       openDashboard(SOURCE);
       browser.awaitText("#hot-keys", "<b>hot</b>");
     }
+  }
+
+  @Test
+  void looksUpABusyKeyByItsListedName() throws IOException {
+    deployment.start(1, 1, FEW_PARTITIONS);
+    var data = new ExpectedData(deployment.getClient(SOURCE));
+    try (var _ = new WriteLoad(data, List.of("café  \\x41\n"), 10, 1, WriteLoad.Mix.SETS)) {
+      openDashboard(SOURCE);
+      browser.awaitText("#hot-keys", "caf");
+      browser.callPage(
+          "evaluate",
+          "document.querySelector('#key').value = document.querySelector('#hot-keys td +"
+              + " td').innerText");
+    }
+    browser.callPage("click", "#key-button");
+    browser.awaitText("#key-result", "site-a source present");
   }
 
   @Test
@@ -177,6 +193,7 @@ class DashboardTest {
     assertThat(browser.getText("main")).doesNotContain("refusing", "unreachable", "no leader");
     browser.awaitText(
         "#alerts", "As seen by site-a-1, 6 partitions: waiting for site-a-2, site-a-3");
+    lookUpKey("key", "unknown; this node cannot reach most of its peers");
     deployment.runLocal("node", "reconnect", "site-a-1");
 
     deployment.runLocal("node", "pause", "site-a-1");

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -328,11 +329,23 @@ public final class StatusAggregator {
             : LagReports.Report.NONE;
     boolean linkDelays =
         links.isFull() && remoteReport.lagCause() != SiteStatus.LagCause.PARTITION_UNAVAILABLE;
+    List<ReplicationStatus.Progress> progresses =
+        IntStream.range(0, partitionCount)
+            .mapToObj(partition -> ageProgress(partition, getter))
+            .toList();
+    boolean anyPartitionStreams =
+        progresses.stream().anyMatch(progress -> progress.state() == State.STREAMING);
     for (int partition = 0; partition < partitionCount; partition++) {
-      ReplicationStatus.Progress progress = ageProgress(partition, getter);
+      ReplicationStatus.Progress progress = progresses.get(partition);
       State delayedState = linkDelays ? progress.delayedState() : null;
       State partitionState = delayedState == null ? progress.state() : delayedState;
-      if (partitionState.compareTo(state) > 0) {
+      // Until its stream starts, a partition does not know its gap.
+      boolean isGapUnknown =
+          partitionState == State.FULLSYNC
+              && progress.repairedFraction() == 1
+              && !progress.cause().equals(LoadingCause.AWAITING_ADMISSION.getDescription());
+      boolean followsOthers = isGapUnknown && delayedState != null && anyPartitionStreams;
+      if (!followsOthers && partitionState.compareTo(state) > 0) {
         state = partitionState;
         cause = delayedState == null ? progress.cause() : "sessions wait for the full link";
       }
@@ -344,11 +357,6 @@ public final class StatusAggregator {
         laggingPartitions.add(partition);
       }
       completeThroughMillis = Math.min(completeThroughMillis, progress.completeThroughMillis());
-      // Until its stream starts, a partition in a fullsync does not know its gap.
-      boolean isGapUnknown =
-          partitionState == State.FULLSYNC
-              && progress.repairedFraction() == 1
-              && !progress.cause().equals(LoadingCause.AWAITING_ADMISSION.getDescription());
       repairedSum += isGapUnknown ? 0 : progress.repairedFraction();
       if (partitionState == State.STREAMING) {
         replayWriteCount += getPendingWrites(partition, remoteSite);
