@@ -10,6 +10,7 @@ import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -102,8 +103,40 @@ class PipeliningTest {
     service.executeWithoutEffect(first);
     service.completeSubmission(second);
     first.operation().onFailure(Failure.NOT_LEADER);
-    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.ORDER_ERROR, ":1");
+    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.WRITE_ORDER_ERROR, ":1");
     assertThat(client.callCommands("GET a")).containsExactly("$y");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET a 2, -TRYAGAIN", "SET {a}b 2, -TRYAGAIN", "GET a, -TRYAGAIN", "GET {a}b, $-1"})
+  void refusesWhatDependsOnARefusedWrite(String command, String expectedReply) throws IOException {
+    Submission first = sendAndTake("SET a 1");
+    server.clockOffsetNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    Submission second = sendAndTake(command);
+    service.holding = false;
+    second.operation().onFailure(Failure.OVERLOADED);
+    first.operation().onFailure(Failure.OVERLOADED);
+
+    List<String> replies = client.readReplies(2);
+    assertThat(replies.getFirst()).startsWith("-TRYAGAIN");
+    assertThat(replies.getLast()).startsWith(expectedReply);
+    assertThat(client.callCommands("GET a", "SET a 3")).containsExactly("$-1", "+OK");
+  }
+
+  @Test
+  void refusesTheUnparsedRestOfAPipelineWithARefusedWrite() throws IOException {
+    String rest = WireClient.encodeRequest(List.of("SET", "a", "2"));
+    client.sendBytes(WireClient.encodeRequest(List.of("SET", "a", "1")) + rest.substring(0, 6));
+    Submission first = service.takeSubmission();
+    service.holding = false;
+    first.operation().onFailure(Failure.SOURCE_UNREACHABLE);
+    String error = client.readReplies(1).getFirst();
+
+    client.sendBytes(rest.substring(6));
+
+    assertThat(error).startsWith("-TRYAGAIN");
+    assertThat(client.readReplies(1)).containsExactly(error);
+    assertThat(client.callCommands("GET a", "SET a 3")).containsExactly("$-1", "+OK");
   }
 
   @ParameterizedTest

@@ -28,6 +28,9 @@ public final class RoutedTask {
   /** Why the last attempt failed, or null. */
   @Nullable Failure failure;
 
+  /** The error of an earlier write of the slot that the client may repeat, or null. */
+  @Nullable String inheritedError;
+
   public RoutedTask(
       Request request, Task task, boolean followerAllowed, Runnable completionHandler) {
     this.request = request;

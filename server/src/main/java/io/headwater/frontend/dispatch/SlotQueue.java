@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * reads behind them take that path too. A batch on the read path is ordered with nothing, so it is
  * alone in flight: even a second read could otherwise return an older value. Tasks that did not run
  * are submitted again once all batches have finished, unless that would put them behind a later
- * one.
+ * one. A {@link WriteRefusal} keeps that order when the client repeats them.
  *
  * <p>A batch that a sink forwards to the source is alone in flight too.
  */
@@ -81,6 +81,11 @@ final class SlotQueue {
         failTask(waitingTasks.removeFirst(), ClientErrors.CLOSING_ERROR);
         continue;
       }
+      String inheritedError = waitingTasks.getFirst().inheritedError;
+      if (inheritedError != null) {
+        failTask(waitingTasks.removeFirst(), inheritedError);
+        continue;
+      }
       if (topology.sink()
           && chooseRoute(topology, waitingTasks.getFirst()) == Routing.Route.FORWARD) {
         if (lastBatch == null) {
@@ -135,7 +140,8 @@ final class SlotQueue {
     while (!held && !waitingTasks.isEmpty() && tasks.size() < MAX_BATCH_TASK_COUNT) {
       RoutedTask routed = waitingTasks.getFirst();
       multiKeyBytes += estimateMultiKeyBytes(routed);
-      if (multiKeyBytes > MAX_MULTI_KEY_BYTES && !tasks.isEmpty()) {
+      if (routed.inheritedError != null
+          || (multiKeyBytes > MAX_MULTI_KEY_BYTES && !tasks.isEmpty())) {
         break;
       }
       String error = null;
@@ -342,7 +348,11 @@ final class SlotQueue {
       router.getWrittenPositions().recordWrite(batch.partition, batch.position);
     }
     if (retryTasks != null && (failure == null ? batch.executedCount > 0 : unknown)) {
-      retryTasks.forEach(routed -> failTask(routed, ClientErrors.ORDER_ERROR));
+      for (RoutedTask routed : retryTasks) {
+        failTask(
+            routed,
+            routed.task.isWrite() ? ClientErrors.WRITE_ORDER_ERROR : ClientErrors.ORDER_ERROR);
+      }
       retryTasks = null;
     }
     if (failure == null) {
@@ -411,6 +421,13 @@ final class SlotQueue {
   }
 
   private void failTask(RoutedTask routed, String error) {
+    if (routed.task.isWrite()
+        && routed.inheritedError == null
+        && WriteRefusal.isRepeatedError(error)) {
+      var refusal = new WriteRefusal(routed, error);
+      waitingTasks.forEach(refusal::applyTo);
+      router.refusals.recordRefusal(slot, refusal);
+    }
     boolean reachesClient = !routed.request.hasTimedOut() && routed.request.getArguments() != null;
     routed
         .request

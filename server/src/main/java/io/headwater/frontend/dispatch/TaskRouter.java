@@ -27,6 +27,7 @@ public final class TaskRouter {
   final Connection connection;
   final Dispatcher dispatcher;
   final Listener listener;
+  final PipelineRefusals refusals;
   private final WrittenPositions writtenPositions = new WrittenPositions();
   private final Int2ObjectOpenHashMap<SlotQueue> queuesBySlot = new Int2ObjectOpenHashMap<>();
 
@@ -34,11 +35,13 @@ public final class TaskRouter {
     this.connection = connection;
     this.dispatcher = dispatcher;
     this.listener = listener;
+    refusals = new PipelineRefusals(connection, dispatcher.node);
   }
 
   public void submitTask(int slot, RoutedTask routed) {
     routed.request.setTimeoutError(
         routed.task.isWrite() ? ClientErrors.WRITE_TIMEOUT_ERROR : ClientErrors.READ_TIMEOUT_ERROR);
+    refusals.applyRefusal(slot, routed);
     SlotQueue queue = queuesBySlot.get(slot);
     if (queue == null) {
       queue = new SlotQueue(this, slot);
