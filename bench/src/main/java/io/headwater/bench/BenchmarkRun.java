@@ -277,12 +277,17 @@ final class BenchmarkRun {
   }
 
   /**
-   * {@code DBSIZE} fails while a leader moves. Without counts, the comparison of values remains.
+   * While a leader moves, {@code DBSIZE} fails, or the sum over the nodes has its partition twice
+   * or not at all. Without counts, the comparison of values remains.
    */
   private Map<String, Long> countKeys() throws InterruptedException {
     for (int attempt = 0; attempt < KEY_COUNT_ATTEMPTS; attempt++) {
       try {
-        return sites.countKeys();
+        Map<String, Long> keyCounts = sites.countKeys();
+        if (keyCounts.equals(sites.countKeys())) {
+          return keyCounts;
+        }
+        output.accept("  the key counts changed between two readings");
       } catch (IOException e) {
         output.accept("  counting the keys failed: " + e.getMessage());
         Thread.sleep(KEY_COUNT_RETRY_DELAY);

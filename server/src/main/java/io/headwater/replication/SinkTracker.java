@@ -449,7 +449,7 @@ final class SinkTracker {
 
   /** Until the sink has answered, its last acknowledgement and the queue decide. */
   private boolean expectsGap(@Nullable OutboundSession session) {
-    return session == null || session.isOpening()
+    return (session == null || session.isOpening())
         ? record.learner
             || record.backlogDropped
             || record.streamPosition.isAfter(record.completePosition)

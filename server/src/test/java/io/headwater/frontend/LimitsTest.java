@@ -222,8 +222,9 @@ class LimitsTest {
     other.sendBytes("*2\r\n$4\r\nECHO\r\n$4000000\r\n");
     await().until(() -> server.metrics.getMemoryBytes() > 3 * MIB);
     String error = "-" + ClientErrors.MEMORY_ERROR;
-    assertThat(client.callCommands("SET a " + "v".repeat(3 * MIB), "GETDEL a", "EXISTS a"))
-        .containsExactly(error, error, ":1");
+    assertThat(client.callCommands("SET a " + "v".repeat(3 * MIB), "GETDEL a", "EXISTS {a}b"))
+        .containsExactly(error, error, ":0");
+    assertThat(client.callCommands("EXISTS a")).containsExactly(":1");
     other.close();
     await().until(() -> server.metrics.getMemoryBytes() == 0);
     assertThat(client.callCommand("GETDEL a").text().length()).isEqualTo(3 * MIB + 1);

@@ -112,9 +112,14 @@ class PipeliningTest {
   void refusesWhatDependsOnARefusedWrite(String command, String expectedReply) throws IOException {
     Submission first = sendAndTake("SET a 1");
     server.clockOffsetNanos.addAndGet(Duration.ofSeconds(3).toNanos());
-    Submission second = sendAndTake(command);
+    client.sendCommands(command);
+    if (command.startsWith("SET")) {
+      // The first write has stalled the partition.
+      await().until(() -> server.metrics.getCount(Counter.HELD_COMMANDS) > 0);
+    } else {
+      service.takeSubmission().operation().onFailure(Failure.OVERLOADED);
+    }
     service.holding = false;
-    second.operation().onFailure(Failure.OVERLOADED);
     first.operation().onFailure(Failure.OVERLOADED);
 
     List<String> replies = client.readReplies(2);
