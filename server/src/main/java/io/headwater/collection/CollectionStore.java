@@ -122,7 +122,9 @@ public final class CollectionStore {
             (start, end) ->
                 tree.visitRuns(
                     start, end, (page, from, to) -> keptBytes[0] += page.countBytes(from, to)));
-    return 2 * keptBytes[0] <= tree.getByteCount();
+    // An edit writes little beside the ends of a range, except in a sorted set's member index.
+    return 2 * keptBytes[0] <= tree.getByteCount()
+        && (keptBytes[0] <= Records.MAX_PAYLOAD_BYTES || tree.type == ValueType.SORTED_SET);
   }
 
   /** Returns the next header, or null if the collection must be written anew. */

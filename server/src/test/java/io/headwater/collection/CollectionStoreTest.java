@@ -91,7 +91,11 @@ class CollectionStoreTest {
 
   /** The mean size of the elements says nothing about the size of either run. */
   @ParameterizedTest
-  @CsvSource({"24000, 3000, 16000, 80, true", "70000, 10, 1000, 40000, false"})
+  @CsvSource({
+    "24000, 3000, 16000, 80, true",
+    "70000, 10, 1000, 40000, false",
+    "5000, 8000, 2000, 10000, false"
+  })
   void trimsAListByTheCheaperMethod(
       int removedCount, int removedBytes, int keptCount, int keptBytes, boolean rewritten) {
     for (int[] run : new int[][] {{removedCount, removedBytes}, {keptCount, keptBytes}}) {

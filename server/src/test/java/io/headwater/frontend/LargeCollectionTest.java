@@ -1,17 +1,18 @@
 package io.headwater.frontend;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.headwater.config.ClientLimits;
+import io.headwater.record.Key;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures of commands that work on a smaller collection. */
-class LargeCollectionIssuesTest {
+/** Commands that work on a small collection still do once it has grown. */
+class LargeCollectionTest {
   private final Random random = new Random(1);
 
   @Test
@@ -23,7 +24,8 @@ class LargeCollectionIssuesTest {
 
       String reply = client.callWithArguments("LTRIM", "list", "70000", "-1");
 
-      assertStillFails(662, "exceeds the limit", () -> assertThat(reply).isEqualTo("+OK"));
+      assertThat(reply).isEqualTo("+OK");
+      assertThat(client.callCommands("LLEN list")).containsExactly(":1000");
     }
   }
 
@@ -37,7 +39,24 @@ class LargeCollectionIssuesTest {
 
       String reply = client.callWithArguments("RESTORE", "list", "0", payload, "REPLACE");
 
-      assertStillFails(663, "exceeds the limit", () -> assertThat(reply).isEqualTo("+OK"));
+      assertThat(reply).isEqualTo("+OK");
+      assertThat(client.callCommand("DUMP list").text().equals(payload)).isTrue();
+    }
+  }
+
+  /** The payload and the key together exceed the limit of any other request. */
+  @Test
+  void restoresTheLargestDumpAtTheLongestKey() throws IOException {
+    try (TestServer server = new TestServer()) {
+      WireClient client = server.connectClient();
+      pushElements(client, 1677, 40_000);
+      String payload = client.callCommand("DUMP list").text();
+      String key = "k".repeat(Key.MAX_BYTES);
+      assertThat(payload.length() + key.length()).isGreaterThan(ClientLimits.MAX_REPLY_BYTES);
+
+      assertThat(client.callWithArguments("RESTORE", key, "0", payload, "REPLACE"))
+          .isEqualTo("+OK");
+      assertThat(client.callWithArguments("LLEN", key)).isEqualTo(":1677");
     }
   }
 
