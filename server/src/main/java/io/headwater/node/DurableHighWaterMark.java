@@ -9,18 +9,20 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a recent {@link HighWaterMark} in the marker directory. After a reboot it is a lower bound,
- * which still reveals an older copy of the log.
+ * Syncs each {@link HighWaterMark} to the marker directory, before the log acknowledges its
+ * records. After a reboot it thus reveals any copy of the log that lacks one of them. It counts
+ * only as a lower bound, because the marker directory may be an older copy too.
  *
- * <p>Format 1: a version byte, the run identifier and the location.
+ * <p>Format 1: a version byte, the run identifier and the location. The file is overwritten in
+ * place, which is atomic within one sector.
  */
 final class DurableHighWaterMark implements HighWaterMark {
   private static final int FORMAT_VERSION = 1;
-  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private final HighWaterMark delegate;
   private final MarkerFile file;
-  private volatile @Nullable Mark lowerBound;
+  private @Nullable Mark lowerBound;
   private long nextWriteNanos = System.nanoTime();
 
   DurableHighWaterMark(HighWaterMark delegate, Path directory, String fileName) {
@@ -37,14 +39,13 @@ final class DurableHighWaterMark implements HighWaterMark {
     return exact != null ? exact : lowerBound;
   }
 
+  /** Blocks for one sync. If that fails, an earlier bound remains, which is still true. */
   @Override
   public void storeMark(Mark mark) {
     delegate.storeMark(mark);
-    long nowNanos = System.nanoTime();
-    if (nowNanos - nextWriteNanos >= 0) {
-      nextWriteNanos = nowNanos + WRITE_INTERVAL.toNanos();
-      lowerBound = new Mark(mark.runId(), mark.location(), /* lowerBound= */ true);
-      file.scheduleWrite();
+    lowerBound = new Mark(mark.runId(), mark.location(), /* lowerBound= */ true);
+    if (System.nanoTime() - nextWriteNanos >= 0 && !file.overwriteFile()) {
+      nextWriteNanos = System.nanoTime() + RETRY_DELAY.toNanos();
     }
   }
 

@@ -3,15 +3,19 @@ package io.headwater.node;
 import io.headwater.binary.MalformedDataException;
 import io.headwater.runtime.DurableFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file of the marker directory, which is replaced in the background after a change. */
+/** A file of the marker directory, which is replaced in the background, or overwritten at once. */
 final class MarkerFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
 
@@ -20,6 +24,7 @@ final class MarkerFile {
   private final String purpose;
   private final Supplier<byte[]> encoder;
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
+  private @Nullable FileChannel channel;
   private boolean failureLogged;
   private boolean closed;
 
@@ -54,9 +59,36 @@ final class MarkerFile {
     }
   }
 
+  /**
+   * Stores the current content durably, and returns whether that has succeeded. Only the first call
+   * replaces the file, so the content must have a constant length of at most one sector.
+   */
+  synchronized boolean overwriteFile() {
+    if (closed) {
+      return false;
+    }
+    try {
+      if (channel == null) {
+        replaceFile();
+        channel = FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      } else {
+        ByteBuffer content = ByteBuffer.wrap(encoder.get());
+        while (content.hasRemaining()) {
+          channel.write(content, content.position());
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      logFailure(e);
+      closeChannel();
+      return false;
+    }
+  }
+
   /** Finishes a scheduled write. None starts afterwards. */
   synchronized void closeFile() {
     writeFile();
+    closeChannel();
     closed = true;
   }
 
@@ -64,19 +96,37 @@ final class MarkerFile {
     if (closed || !writeScheduled.getAndSet(false)) {
       return;
     }
-    Path temporaryFile = directory.resolve(file.getFileName() + ".tmp");
     try {
-      DurableFiles.replaceFile(file, temporaryFile, encoder.get());
+      replaceFile();
     } catch (IOException e) {
-      if (!failureLogged) {
-        failureLogged = true;
-        LOGGER.warn(
-            "cannot write {}, so this node cannot {}; set {} to a writable directory: {}",
-            file,
-            purpose,
-            FileSiteMarker.DIRECTORY_VARIABLE,
-            e.toString());
+      logFailure(e);
+    }
+  }
+
+  private void replaceFile() throws IOException {
+    DurableFiles.replaceFile(file, directory.resolve(file.getFileName() + ".tmp"), encoder.get());
+  }
+
+  private void closeChannel() {
+    try {
+      if (channel != null) {
+        channel.close();
       }
+    } catch (IOException e) {
+      logFailure(e);
+    }
+    channel = null;
+  }
+
+  private void logFailure(IOException failure) {
+    if (!failureLogged) {
+      failureLogged = true;
+      LOGGER.warn(
+          "cannot write {}, so this node cannot {}; set {} to a writable directory: {}",
+          file,
+          purpose,
+          FileSiteMarker.DIRECTORY_VARIABLE,
+          failure.toString());
     }
   }
 }

@@ -25,6 +25,7 @@ import io.headwater.raft.LogPosition;
 import io.headwater.raft.Membership;
 import io.headwater.raft.RaftGroup;
 import io.headwater.raft.StateMachine;
+import io.headwater.raft.Terms;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
 import io.headwater.record.Version;
@@ -377,7 +378,7 @@ public final class Replica implements ReadPipeline.Host {
     withheld =
         isReadable(newHeader)
             && !guard.admitState(
-                incarnation, newHeader.replicationState(), newHeader.state().position());
+                incarnation, Terms.getRollbackGeneration(newHeader.applied().term()), newHeader);
     header = newHeader;
     reads.setState(newHeader.state());
     reads.setReadable(isServing());

@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>If a majority is known to have lost records, the winner may lack committed entries. It then
  * needs an operator's override. That holds at a sink too, because the survivor may have missed a
  * promotion. The candidate stores that finding, because a voter's own evidence disappears if it
- * reboots with an older copy of its disk.
+ * reboots with an older copy of its disk. If all logs are older copies, the group continues in a
+ * {@link Terms#getRollbackGeneration rollback generation}, from which each state machine learns
+ * that it may lack what it has served.
  */
 final class Candidate implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Candidate.class);
@@ -55,12 +57,12 @@ final class Candidate implements Role {
   }
 
   static void startHandoverElection(GroupReplica replica, @Nullable Membership targetMembership) {
-    new Candidate(replica, false, Map.of(), targetMembership).startElection();
+    new Candidate(replica, false, Map.of(), targetMembership).startElection(replica.getTerm() + 1);
   }
 
-  private void startElection() {
+  private void startElection(long term) {
     replica.noteVoteFor(replica.log.getLastIndex());
-    replica.enterTerm(replica.getTerm() + 1, replica.context.localNodeId);
+    replica.enterTerm(term, replica.context.localNodeId);
     replica.setRole(this);
     replica.voter.resetElectionTimer();
     replica.log.runWhenDurable(
@@ -117,7 +119,12 @@ final class Candidate implements Role {
     }
     if (preVote) {
       LOGGER.info("{} starts an election, because it has no leader", replica);
-      new Candidate(replica, false, responses, null).startElection();
+      long term =
+          isRestoredGroup()
+              ? Terms.getRollbackGenerationStart(
+                  replica.getTerm(), replica.context.getWallTimeMillis())
+              : replica.getTerm() + 1;
+      new Candidate(replica, false, responses, null).startElection(term);
       return;
     }
     Map<Integer, Long> confirmedRecoveryIds = new TreeMap<>();
@@ -167,12 +174,14 @@ final class Candidate implements Role {
             && !replica.machine.isAheadOfLog()
             && !replica.context.existingGroupIds.contains(replica.groupId)
             && !hasMajorityWith(Integrity.DAMAGED::equals);
-    boolean restoredGroup =
-        responses.values().stream().allMatch(vote -> vote.integrity() == Integrity.REPLACED);
     return hasLostMajority()
         && !newGroup
-        && !restoredGroup
+        && !isRestoredGroup()
         && responses.values().stream().noneMatch(VoteResponse::lossAccepted);
+  }
+
+  private boolean isRestoredGroup() {
+    return responses.values().stream().allMatch(vote -> vote.integrity() == Integrity.REPLACED);
   }
 
   private boolean hasLostMajority() {

@@ -1,6 +1,7 @@
 package io.headwater.replication;
 
 import io.headwater.partition.ServingGuard;
+import io.headwater.partition.log.StoreHeader;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
@@ -10,12 +11,14 @@ import io.headwater.runtime.Clock;
 import io.headwater.wal.GroupLog;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica from answering with older values than this node has served. On an older copy of
  * its disks, it answers again once it has reached the recorded position. On disks that were
  * replaced meanwhile, it must also have caught up with a source whose epoch is not below the
- * recorded one. A forced promotion ends both waits.
+ * recorded one. So it must if all logs of its group were older copies, because the recorded
+ * position trails the served one. A forced promotion ends these waits.
  */
 final class IncarnationGuard implements ServingGuard {
   /** Keeps the decoding of the state off the path of most entries. */
@@ -29,6 +32,10 @@ final class IncarnationGuard implements ServingGuard {
   private int admittedIncarnation = GroupLog.NO_INCARNATION;
   private long admittedEpoch = Epochs.NONE;
   private long nextSampleNanos;
+  private long admittedRollbackGeneration;
+
+  /** The sink's {@code completeThroughMillis} in the older copy; null unless it is withheld. */
+  private @Nullable Long rolledBackCompleteThroughMillis;
 
   IncarnationGuard(int partition, ServedIncarnations served, Clock clock) {
     this.partition = partition;
@@ -39,7 +46,13 @@ final class IncarnationGuard implements ServingGuard {
   }
 
   @Override
-  public boolean admitState(int incarnation, byte[] replicationState, Version position) {
+  public boolean admitState(int incarnation, long rollbackGeneration, StoreHeader header) {
+    byte[] replicationState = header.replicationState();
+    Version position = header.state().position();
+    if (rollbackGeneration != admittedRollbackGeneration
+        && !admitRollback(rollbackGeneration, replicationState)) {
+      return false;
+    }
     if (incarnation == GroupLog.NO_INCARNATION) {
       if (initialEpoch == Epochs.NONE) {
         initialEpoch = ReplicationStateReader.decodeState(replicationState).epoch;
@@ -72,6 +85,30 @@ final class IncarnationGuard implements ServingGuard {
           ReplicationStateReader.decodeCoverage(replicationState).getCompletePosition(position),
           nowNanos);
     }
+    return true;
+  }
+
+  /** Returns whether the state has regained what the start of {@code generation} may have lost. */
+  private boolean admitRollback(long generation, byte[] replicationState) {
+    if (generation != 0) {
+      ReplicationState state = ReplicationStateReader.decodeState(replicationState);
+      if (rolledBackCompleteThroughMillis == null) {
+        rolledBackCompleteThroughMillis = state.sink.completeThroughMillis;
+      }
+      // If the clock was set back, the copy's own time can be later than the start of this process.
+      boolean hasTimeOfCopy =
+          state.sink.completeThroughMillis == rolledBackCompleteThroughMillis
+              && state.sink.completeThroughMillis > startMillis
+              && !state.takeover.isOwnEpoch(state.epoch);
+      if (served.hasServedBeforeRollback(partition, generation)
+          && !isPromotedSinceStart(state)
+          && (hasTimeOfCopy || !hasCaughtUp(state))) {
+        return false;
+      }
+      served.recordRollbackGeneration(partition, generation);
+    }
+    rolledBackCompleteThroughMillis = null;
+    admittedRollbackGeneration = generation;
     return true;
   }
 

@@ -58,7 +58,13 @@ class FileSiteMarkerTest {
     DurableHighWaterMark mark = marker.openLowerBound(new SimulatedHighWaterMark());
     marker.getServedIncarnations().recordPosition(3, new Version(7, 1), 0);
     marker.getServedIncarnations().recordPosition(3, new Version(7, 2), 1);
-    mark.storeMark(new HighWaterMark.Mark(5, 100));
+    marker.getServedIncarnations().recordRollbackGeneration(3, 8);
+    for (int location = 98; location <= 100; location++) {
+      mark.storeMark(new HighWaterMark.Mark(5, location));
+      assertThat(marker.openLowerBound(new SimulatedHighWaterMark()).loadMark())
+          .as("the stored bound when storeMark returns")
+          .isEqualTo(new HighWaterMark.Mark(5, location, /* lowerBound= */ true));
+    }
     assertThat(mark.loadMark()).isEqualTo(new HighWaterMark.Mark(5, 100));
 
     mark.closeFile();
@@ -66,6 +72,8 @@ class FileSiteMarkerTest {
 
     var rebooted = new FileSiteMarker(directory, config);
     assertThat(rebooted.getServedIncarnations().getPosition(3)).isEqualTo(new Version(7, 2));
+    assertThat(rebooted.getServedIncarnations().hasServedBeforeRollback(3, 8)).isFalse();
+    assertThat(rebooted.getServedIncarnations().hasServedBeforeRollback(3, 9)).isTrue();
     assertThat(rebooted.openLowerBound(new SimulatedHighWaterMark()).loadMark())
         .isEqualTo(new HighWaterMark.Mark(5, 100, /* lowerBound= */ true));
   }

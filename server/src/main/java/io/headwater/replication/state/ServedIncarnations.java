@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * through which it was complete. It is stored outside the data directory. Thread-safe.
  *
  * <p>Format 1: a version byte and a list of partitions, each with its list of incarnations and its
- * epoch. Then follows a list of partitions with their positions, which 0.4.0 omits and ignores.
+ * epoch. Then follow two lists, which 0.4.0 omits and ignores: partitions with their positions, and
+ * partitions with the last rollback generation of their Raft group in which the node has served.
  */
 public final class ServedIncarnations {
   private static final int FORMAT_VERSION = 1;
@@ -30,6 +32,7 @@ public final class ServedIncarnations {
   private final SortedMap<Integer, List<Integer>> incarnationsByPartition = new TreeMap<>();
   private final SortedMap<Integer, Long> epochsByPartition = new TreeMap<>();
   private final SortedMap<Integer, Version> positionsByPartition = new TreeMap<>();
+  private final SortedMap<Integer, Long> rollbackGenerationsByPartition = new TreeMap<>();
   private final Runnable changeListener;
   private boolean hasUnreportedPosition;
   private @Nullable Long lastReportNanos;
@@ -53,6 +56,11 @@ public final class ServedIncarnations {
           .readList(input -> Map.entry(input.readVarintAsInt(), Version.readFrom(input)))
           .forEach(entry -> positionsByPartition.put(entry.getKey(), entry.getValue()));
     }
+    if (reader.getRemaining() > 0) {
+      reader
+          .readList(input -> Map.entry(input.readVarintAsInt(), input.readLong()))
+          .forEach(entry -> rollbackGenerationsByPartition.put(entry.getKey(), entry.getValue()));
+    }
   }
 
   public synchronized byte[] encodeState() {
@@ -67,6 +75,9 @@ public final class ServedIncarnations {
     writer.writeList(
         positionsByPartition.entrySet(),
         (entry, output) -> entry.getValue().writeTo(output.writeVarint(entry.getKey())));
+    writer.writeList(
+        rollbackGenerationsByPartition.entrySet(),
+        (entry, output) -> output.writeVarint(entry.getKey()).writeLong(entry.getValue()));
     return writer.toByteArray();
   }
 
@@ -100,6 +111,18 @@ public final class ServedIncarnations {
             || Math.abs(nowNanos - lastReportNanos) >= POSITION_REPORT_INTERVAL.toNanos())) {
       hasUnreportedPosition = false;
       lastReportNanos = nowNanos;
+      changeListener.run();
+    }
+  }
+
+  /** Returns whether {@code partition} has a position, but has not served in {@code generation}. */
+  public synchronized boolean hasServedBeforeRollback(int partition, long generation) {
+    return positionsByPartition.containsKey(partition)
+        && rollbackGenerationsByPartition.getOrDefault(partition, 0L) != generation;
+  }
+
+  public synchronized void recordRollbackGeneration(int partition, long generation) {
+    if (!Objects.equals(rollbackGenerationsByPartition.put(partition, generation), generation)) {
       changeListener.run();
     }
   }

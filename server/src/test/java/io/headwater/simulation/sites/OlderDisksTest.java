@@ -1,6 +1,5 @@
 package io.headwater.simulation.sites;
 
-import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.PromotionReport;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes reboot with older copies of their data disks, and with their current markers. */
@@ -36,24 +36,61 @@ final class OlderDisksTest {
     sites.checkConvergence();
   }
 
-  /** A replica samples its position every 250 ms, so the marker misses one of two close writes. */
-  @Test
-  void sinkOnDisksThatLackOnlyTheLastWriteAnswersNoRead() {
-    startSites(1);
-    SiteNode node = sites.siteB.nodes.getFirst();
-    SiteDisks olderDisks;
-    int count = 0;
-    do {
-      olderDisks = SiteDisks.copyDisks(sites.siteB);
-      sites.replicateWrite(sites.siteA, key, sites.siteB);
-    } while (isPositionMarked(node) && ++count < 10);
-    assertThat(isPositionMarked(node)).isFalse();
+  @ParameterizedTest
+  @CsvSource({"1,0", "3,0", "1,-3600000"})
+  void sinkOnDisksThatLackOnlyTheLastWriteAnswersNoRead(int nodeCount, long clockStepMillis) {
+    startSites(nodeCount);
+    SiteDisks olderDisks =
+        copyDisksBeforeUnmarkedWrite(
+            sites.siteB, () -> sites.replicateWrite(sites.siteA, key, sites.siteB));
     sites.isolateSite(sites.siteB);
-    sites.deployment.history.recording = false;
+    sites.siteB.nodes.forEach(node -> node.jumpClock(clockStepMillis));
 
     rebootWithOlderDisks(olderDisks);
 
-    assertStillFails(703, "read at", () -> assertNoAnswer(sites.siteB));
+    assertNoAnswer(sites.siteB);
+    rebootSite(sites.siteB);
+    assertNoAnswer(sites.siteB);
+    sites.checkConvergence();
+    sites.isolateSite(sites.siteB);
+    rebootSite(sites.siteB);
+    assertAllNodesAnswer(sites.siteB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void sourceOnDisksThatLackOnlyTheLastWriteServesOnlyAfterAnOverride(int nodeCount) {
+    startSites(nodeCount);
+    sites.isolateSite(sites.siteA);
+    SiteDisks olderDisks =
+        copyDisksBeforeUnmarkedWrite(sites.siteA, () -> sites.writeKey(sites.siteA, key));
+
+    rebootWithOlderDisks(olderDisks);
+
+    assertNoAnswer(sites.siteA);
+    assertThat(sites.tryWrite(sites.siteA, key)).isFalse();
+    var _ =
+        sites.runCommand(
+            sites.siteA, operations -> operations.overrideRecovery(sites.siteA.getHostName(0)));
+    sites.writeKey(sites.siteA, key);
+    rebootSite(sites.siteA);
+    assertAllNodesAnswer(sites.siteA);
+    sites.checkConvergence();
+  }
+
+  @Test
+  void olderDiskOfAMinorityWithholdsNoReplicaAfterAPowerLoss() {
+    startSites(3);
+    sites.isolateSite(sites.siteA);
+    SiteNode node = sites.siteA.nodes.getFirst();
+    SiteNode.DataDirectory olderDisk = node.copyData();
+    sites.writeKey(sites.siteA, key);
+    sites.siteA.nodes.forEach(SiteNode::losePower);
+
+    node.restoreDataBesideMarkers(olderDisk);
+    rebootSite(sites.siteA);
+
+    assertAllNodesAnswer(sites.siteA);
   }
 
   /** No sink has the lost write, so none contradicts the source. */
@@ -180,12 +217,35 @@ final class OlderDisksTest {
     sites.runForSeconds(10);
   }
 
-  private boolean isPositionMarked(SiteNode node) {
-    return node.site
-        .markers
-        .get(node.nodeId)
-        .getPosition(0)
-        .equals(sites.getLog(node.site).position);
+  private void rebootSite(Site site) {
+    site.nodes.forEach(SiteNode::losePower);
+    sites.deployment.startNodes();
+    sites.runForSeconds(10);
+  }
+
+  /** A replica samples its position every 250 ms, so its marker misses one of two close writes. */
+  private SiteDisks copyDisksBeforeUnmarkedWrite(Site site, Runnable write) {
+    SiteDisks olderDisks;
+    int count = 0;
+    do {
+      olderDisks = SiteDisks.copyDisks(site);
+      write.run();
+    } while (isPositionMarked(site) && ++count < 30);
+    assertThat(isPositionMarked(site)).isFalse();
+    return olderDisks;
+  }
+
+  private boolean isPositionMarked(Site site) {
+    return site.markers.values().stream()
+        .anyMatch(marker -> marker.getPosition(0).equals(sites.getLog(site).position));
+  }
+
+  private void assertAllNodesAnswer(Site site) {
+    for (SiteNode node : site.nodes) {
+      assertThat(sites.tryOperation(node, Kind.READ, key).succeeded)
+          .as("read at %s", node)
+          .isTrue();
+    }
   }
 
   private void assertNoAnswer(Site site) {
