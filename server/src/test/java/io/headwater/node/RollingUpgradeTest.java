@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.headwater.cluster.metadata.StoredMetadata;
 import io.headwater.cluster.model.SiteStatus;
 import io.headwater.cluster.operations.UpgradeFinalizer.FinalizeReport;
+import io.headwater.config.Address;
 import io.headwater.transport.ClusterVersionRange;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,33 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void aSiteThatWasFinalizedInADrillJoinsOnlyAfterTheFinalizationOfTheOthers() {
+    var sites = new TakeoverScript(deployment);
+    upgradeAllNodes();
+    sites.removeSink("a", "c");
+    deployment.awaitResult(deployment.getOperations("c-1").forcePromotion(false, 0));
+    for (String site : List.of("a", "b")) {
+      deployment.awaitResult(
+          deployment.getOperations("c-1").getMembership().removeSink(site, true));
+    }
+    assertThat(finalizeUpgrade("c-1").clusterVersion()).isEqualTo(NEW_VERSION);
+
+    addSink("c-1", "a", /* force= */ false);
+    addSink("a-1", "c", /* force= */ true);
+    deployment.waitForStatus("c-1", status -> status.source().equals("a"));
+    sites.runForSeconds(20);
+
+    assertThat(deployment.getStatus("a-1").clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(deployment.getStatus("b-1").clusterVersion()).isEqualTo(OLD_VERSION);
+    assertThat(deployment.getStatus("a-1").sinks().getLast().waiting().cause())
+        .contains("upgrade finalize");
+
+    finalizeUpgrade("a-1");
+    deployment.waitForStatus("c-1", status -> status.voter() && status.waiting() == null);
+    assertVersionOfAllNodes(NEW_VERSION);
+  }
+
+  @Test
   void restoredSourceTakesTheVersionOfItsSinks() {
     var sites = new TakeoverScript("");
     sites.writeKeys("a", "key=1");
@@ -93,6 +121,12 @@ class RollingUpgradeTest {
     sites.runForSeconds(5);
 
     assertThat(sites.deployment.getStatus("a-1").clusterVersion()).isEqualTo(OLD_VERSION);
+  }
+
+  private void addSink(String node, String site, boolean force) {
+    var address = Address.parse(deployment.configs.addresses().apply(site + "-1/link"));
+    deployment.awaitResult(
+        deployment.getOperations(node).getMembership().addSink(site, List.of(address), force));
   }
 
   private static boolean hasRefusedLink(SiteStatus status) {

@@ -85,6 +85,10 @@ record AdmissionRules(
         || (resetId != 0 && resetId != appliedResetId)) {
       return createWaitCause("waits for the current epoch or reset of its source", null);
     }
+    WaitCause versionConflict = SourceRules.findVersionConflict(document, learner);
+    if (versionConflict != null) {
+      return versionConflict;
+    }
     for (String other : listConfirmingMembers()) {
       SiteReport report = reports.get(other);
       if (report == null || report.getPromise() != document.epoch()) {

@@ -164,9 +164,10 @@ public final class SiteGossip {
       result = rules.abandonUnwrittenDeployment(result, message.report(), partitions);
       result = mergeAddresses(rules.mergeReport(result, message.report()), message.sender());
       int clusterVersion = message.report().clusterVersion();
-      // A site that was created by mistake must not end the way back for this deployment.
+      // A site that was created by mistake, or finalized in a drill, has not checked these nodes.
       boolean sameDeployment =
-          result.epochs().rootEpoch() != Epochs.NONE
+          result.membership().isMember(message.report().site())
+              && result.epochs().rootEpoch() != Epochs.NONE
               && result.epochs().rootEpoch() == message.report().epochs().rootEpoch();
       if ((sameDeployment || message.report().site().equals(result.sourceSite()))
           && clusterVersion <= context.control().network().getClusterVersions().highest()) {

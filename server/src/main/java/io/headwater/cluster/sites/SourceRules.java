@@ -218,6 +218,7 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
         && catchUp.hasCaughtUp(result, report)
         && added != null
         && added.state() == State.JOINING
+        && findVersionConflict(result, report) == null
         && !added.changeRevision().isAfter(report.membership().revision())
         && (forced || membership.isCommitted())) {
       membership = membership.changeState(site, State.MEMBER);
@@ -231,6 +232,17 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
               sink -> sink.withEpochOverride(remaining).withApproval(SinkSettings.Approval.NONE));
     }
     return result;
+  }
+
+  /** All sites take the {@code cluster_version} of a member, so no addition may raise it. */
+  static @Nullable WaitCause findVersionConflict(SiteMetadata document, SiteReport report) {
+    return report.clusterVersion() <= document.clusterVersion()
+            || document.membership().isMember(report.site())
+        ? null
+        : new WaitCause(
+            "%s has cluster_version=%d, and becomes a member after `upgrade finalize` at the source"
+                .formatted(report.site(), report.clusterVersion()),
+            null);
   }
 
   /** Returns why the site of {@code report} does not follow the source or is no voter, or null. */
@@ -265,6 +277,10 @@ record SourceRules(ControlContext context, List<SiteReport> reports, CatchUpBarr
           "%s has removed %s from its members. `sink add %1$s --force` makes it follow this source; it then lists the writes that only it holds as lost writes"
               .formatted(report.site(), document.sourceSite()),
           WaitCause.Command.SINK_ADD_FORCE);
+    }
+    WaitCause versionConflict = findVersionConflict(document, report);
+    if (versionConflict != null) {
+      return versionConflict;
     }
     if (report.isVoter()
         && !report.hasLearner()
