@@ -10,6 +10,7 @@ import io.headwater.keyspace.Keyspace;
 import io.headwater.keyspace.SpillFile;
 import io.headwater.keyspace.SpilledPages;
 import io.headwater.record.Key;
+import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.simulation.SimulatedDisk;
 import java.util.ArrayList;
@@ -107,6 +108,38 @@ class CollectionStoreTest {
     removeFirstEntries(ValueType.LIST, removedCount);
     assertThat(findHeader().count()).isEqualTo(keptCount);
     assertThat(findHeader().collectionId() != firstId).isEqualTo(rewritten);
+  }
+
+  /** Each value is a run. A merge reads one block of each of its runs before its first output. */
+  @Test
+  void mergesFewRunsOfLargeValuesAtATime() {
+    int valueBytes = 4 << 20;
+    int[] heldBlockCount = {0};
+    var disk = new SimulatedDisk();
+    disk.setAccessHook(
+        (operation, _) -> {
+          heldBlockCount[0] = operation.equals("read") ? heldBlockCount[0] + 1 : 0;
+          // The read for a skipped duplicate replaces its block.
+          assertThat(heldBlockCount[0] - 1).isLessThanOrEqualTo((16 << 20) / valueBytes);
+        });
+    keyspace.spillFile = new SpillFile(disk, () -> false);
+    var sorter = new EntrySorter(keyspace, ValueType.HASH, EntryOrder.MEMBER);
+    for (int index = 0; index < 12; index++) {
+      var entry = CollectionBuilder.createUnordered(ValueType.HASH);
+      byte[] value = new byte[valueBytes];
+      value[0] = (byte) index;
+      entry.addField(new byte[] {(byte) (9 - index % 10)}, value);
+      sorter.addEntries(entry.createCollection(Records.NO_EXPIRY), 0, 1);
+    }
+
+    List<Integer> values = new ArrayList<>();
+    sorter.visitSorted(
+        (page, start, _) -> {
+          heldBlockCount[0] = 0;
+          values.add((int) page.getValue(start)[0]);
+        });
+
+    assertThat(values).containsExactly(9, 8, 7, 6, 5, 4, 3, 2, 11, 10);
   }
 
   private void storeEntries(ValueType type, List<Entry> entries) {
