@@ -322,6 +322,11 @@ final class LocalSites implements Sites {
   }
 
   @Override
+  public void discardReadings() {
+    monitors.values().forEach(NodeMonitor::discardQueueBytes);
+  }
+
+  @Override
   public void stopMonitoring() {
     monitors.values().forEach(NodeMonitor::close);
   }

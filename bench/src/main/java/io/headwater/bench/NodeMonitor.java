@@ -97,6 +97,10 @@ final class NodeMonitor implements AutoCloseable {
         queueBytes);
   }
 
+  void discardQueueBytes() {
+    queueBytes = null;
+  }
+
   @Override
   public void close() {
     executor.shutdownNow();

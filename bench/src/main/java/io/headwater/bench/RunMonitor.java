@@ -32,6 +32,7 @@ final class RunMonitor implements AutoCloseable {
       ProgressPrinter printer,
       Consumer<String> output) {
     this.output = output;
+    sites.discardReadings();
     startTask(
         SAMPLE_INTERVAL,
         () ->

@@ -40,6 +40,9 @@ interface Sites extends AutoCloseable {
     return keyCounts;
   }
 
+  /** Keeps the nodes' last periodic readings, which are of the preload, out of later samples. */
+  default void discardReadings() {}
+
   /** Ends the observation of the nodes, and with it any limit of their page cache. */
   default void stopMonitoring() {}
 
