@@ -19,7 +19,8 @@ class QueueBoundTest {
   @Test
   void burstOfWritesStaysWithinTheBound() {
     var deployment =
-        new CoreDeployment(1, List.of("a", "b"), 1, 1, "queue_max_bytes = \"" + BOUND_BYTES + "B\"");
+        new CoreDeployment(
+            1, List.of("a", "b"), 1, 1, "queue_max_bytes = \"" + BOUND_BYTES + "B\"");
     deployment.waitUntilStreaming("a-1");
     RetainedSnapshot gauge =
         deployment.getCore("a-1").findPartition(0).getReplica().getRetainedSnapshot();
@@ -31,7 +32,9 @@ class QueueBoundTest {
       random.nextBytes(value);
       var _ =
           deployment.submitRecord(
-              "a-1", "key:" + index, Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length));
+              "a-1",
+              "key:" + index,
+              Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length));
     }
     deployment.simulator.tryRunUntil(
         () -> peakBytes.accumulateAndGet(gauge.getBytesWithQueue(), Math::max) < 0,
@@ -41,6 +44,9 @@ class QueueBoundTest {
     assertStillFails(
         845,
         "peak size of the queue",
-        () -> assertThat(peakBytes.get()).as("peak size of the queue").isLessThanOrEqualTo(BOUND_BYTES));
+        () ->
+            assertThat(peakBytes.get())
+                .as("peak size of the queue")
+                .isLessThanOrEqualTo(BOUND_BYTES));
   }
 }

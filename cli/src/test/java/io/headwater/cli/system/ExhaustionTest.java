@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -121,9 +122,13 @@ class ExhaustionTest {
     LocalNode node = deployment.getLocalDeployment().getNodes(SOURCE).getFirst();
     long heapBytes = NodeConfig.load(node.getConfigFile()).computeHeapLimitBytes();
     int clientCount = (int) (3 * heapBytes / listReply.length);
-    waitUntil(
-        "a node has refused a read for lack of memory",
-        () -> readListSimultaneously(clientCount, listReply).contains(MEMORY_ERROR));
+    // A round can end in redirections instead, because leaders still return after the full disk.
+    List<String> errors = List.of();
+    for (int round = 0; round < 10 && !errors.contains(MEMORY_ERROR); round++) {
+      errors = readListSimultaneously(clientCount, listReply);
+      deployment.assertNodesRunning();
+    }
+    assertThat(errors).contains(MEMORY_ERROR);
   }
 
   private void exhaustCpu() throws IOException {
@@ -211,7 +216,7 @@ class ExhaustionTest {
       }
       for (Socket socket : sockets) {
         InputStream input = socket.getInputStream();
-        String start = new String(input.readNBytes(MEMORY_ERROR.length()), ISO_8859_1);
+        String start = new String(readUntilClosed(input, MEMORY_ERROR.length()), ISO_8859_1);
         if (start.startsWith("-")) {
           errors.add(start);
         } else {
@@ -220,9 +225,8 @@ class ExhaustionTest {
         }
       }
       for (InputStream input : replies) {
-        // The node closes a connection after clients.stall_timeout, which truncates its reply.
         int offset = MEMORY_ERROR.length();
-        byte[] rest = input.readNBytes(expectedReply.length - offset);
+        byte[] rest = readUntilClosed(input, expectedReply.length - offset);
         assertThat(
                 Arrays.mismatch(rest, 0, rest.length, expectedReply, offset, offset + rest.length))
             .as("the first wrong byte of LRANGE")
@@ -234,5 +238,16 @@ class ExhaustionTest {
       }
     }
     return errors;
+  }
+
+  /**
+   * The node closes a connection after {@code clients.stall_timeout}, which truncates its reply.
+   */
+  private static byte[] readUntilClosed(InputStream input, int byteCount) throws IOException {
+    try {
+      return input.readNBytes(byteCount);
+    } catch (SocketException _) {
+      return new byte[0];
+    }
   }
 }
