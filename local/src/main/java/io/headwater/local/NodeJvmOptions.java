@@ -27,8 +27,19 @@ public final class NodeJvmOptions {
    * write to a new huge page can stop all writes for 9 ms (journal/decisions/cpu-assignment.md).
    */
   private static final String REUSING_ALLOCATOR_SETTINGS =
-      "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576"
-          + ":glibc.malloc.trim_threshold=134217728:glibc.malloc.top_pad=67108864";
+      "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1048576";
+
+  /**
+   * Each arena keeps up to {@code trim_threshold} free bytes at its top, which {@code malloc_trim}
+   * does not release. All arenas together may keep this part of node.memory.
+   */
+  private static final int FREE_MEMORY_DIVISOR = 32;
+
+  /** Four huge pages, or 16 blocks of a memtable. */
+  private static final long MIN_TRIM_THRESHOLD_BYTES = 8L << 20;
+
+  /** As glibc's default, which counts the CPUs of the whole machine. */
+  private static final int MAX_ARENAS_PER_CORE = 8;
 
   /**
    * Maps each memtable block by itself, in small pages, and unmaps it when it is freed. Few arenas
@@ -55,9 +66,19 @@ public final class NodeJvmOptions {
   public static Map<String, String> createEnvironment(NodeConfig config) {
     String settings =
         config.node().memoryBytes() >= MIN_REUSING_MEMORY_BYTES
-            ? REUSING_ALLOCATOR_SETTINGS
+            ? formatReusingSettings(config.node())
             : RELEASING_ALLOCATOR_SETTINGS;
     return Map.of(ALLOCATOR_VARIABLE, System.getenv().getOrDefault(ALLOCATOR_VARIABLE, settings));
+  }
+
+  private static String formatReusingSettings(NodeConfig.Node node) {
+    long freeBytes = node.memoryBytes() / FREE_MEMORY_DIVISOR;
+    long arenaCount =
+        Math.min(freeBytes / MIN_TRIM_THRESHOLD_BYTES, (long) MAX_ARENAS_PER_CORE * node.cores());
+    long thresholdBytes = freeBytes / arenaCount;
+    return REUSING_ALLOCATOR_SETTINGS
+        + ":glibc.malloc.arena_max=%s:glibc.malloc.trim_threshold=%s:glibc.malloc.top_pad=%s"
+            .formatted(arenaCount, thresholdBytes, thresholdBytes / 2);
   }
 
   /** Returns the options for a node with {@code config}. */

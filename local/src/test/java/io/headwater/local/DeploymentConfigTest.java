@@ -11,7 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +53,23 @@ class DeploymentConfigTest {
     long runtimeBytes = (320L << 20) + config.node().memoryBytes() / 16;
     assertThat(config.computeStorageBytes() + config.computeHeapLimitBytes() + runtimeBytes)
         .isEqualTo(config.node().memoryBytes());
+  }
+
+  @Test
+  void boundsTheFreeMemoryOfAllAllocatorArenas() {
+    for (String memory : List.of("4GiB", "9GiB", "64GiB")) {
+      NodeConfig config = createConfig(new DeploymentOptions().setNodeMemory(memory), 512, 32);
+
+      Map<String, Long> tunables =
+          Arrays.stream(NodeJvmOptions.createEnvironment(config).get("GLIBC_TUNABLES").split(":"))
+              .map(tunable -> tunable.replace("glibc.malloc.", "").split("="))
+              .collect(Collectors.toMap(pair -> pair[0], pair -> Long.parseLong(pair[1])));
+
+      assertThat(tunables).containsKey("arena_max");
+      assertThat(tunables.get("top_pad")).isLessThan(tunables.get("trim_threshold"));
+      assertThat(tunables.get("arena_max") * tunables.get("trim_threshold"))
+          .isBetween(1L, config.node().memoryBytes() / 32);
+    }
   }
 
   @Test

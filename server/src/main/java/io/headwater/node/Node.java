@@ -11,6 +11,7 @@ import io.headwater.raft.RaftConfig;
 import io.headwater.runtime.DescriptorBudget;
 import io.headwater.runtime.Futures;
 import io.headwater.runtime.HeapHugePages;
+import io.headwater.runtime.ResidentMemoryLimiter;
 import io.headwater.runtime.ResourceMonitor;
 import io.headwater.runtime.SystemClock;
 import io.headwater.runtime.ThreadScheduler;
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeCore core;
 
+  private final NodeStore store;
   private final RespServer clientServer;
 
   final WarmUp warmUp;
@@ -90,7 +92,7 @@ public final class Node implements AutoCloseable {
     var adminServer = new AdminServer(config, security);
     // The admin port may open for a migration, so a failed start must close it too.
     stopSteps.push(adminServer::close);
-    NodeStore store = new StoreOpener(config, directory, adminServer).openStore();
+    store = new StoreOpener(config, directory, adminServer).openStore();
     stopSteps.push(store::close);
     var metrics = new ClientMetrics();
     var threads = new NodeThreads(config, metrics, security, Node::haltProcess);
@@ -156,6 +158,10 @@ public final class Node implements AutoCloseable {
     ClassPreloader.initializeClasses();
     HeapHugePages.startCollapsing(new ThreadScheduler("huge-pages", Node::haltProcess));
     Node node = start(config, FileSiteMarker.findDirectory(configFile), decorator);
+    ResidentMemoryLimiter.startLimiting(
+        new ThreadScheduler("memory-limit", Node::haltProcess),
+        config.node().memoryBytes(),
+        node.store::resizeCache);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopProcess, "shutdown"));
     Runnable stopAfterRemoval =
         () -> {

@@ -8,7 +8,6 @@ import io.headwater.runtime.BatchController;
 import io.headwater.runtime.CoreAffinity;
 import io.headwater.runtime.CpuAssignment;
 import io.headwater.runtime.EventExecutorScheduler;
-import io.headwater.runtime.NativeHeapTrimmer;
 import io.headwater.runtime.ProcessCpuMonitor;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.runtime.ResourceMonitor;
@@ -103,8 +102,6 @@ final class NodeThreads implements AutoCloseable {
       createScheduler("security-reload")
           .scheduleRepeatedly(NodeSecurity.RELOAD_PERIOD, security::reloadFiles);
     }
-    NativeHeapTrimmer.startTrimming(
-        createScheduler("background-trim"), config.node().memoryBytes());
     long maxRate = config.storage().backgroundMaxBytesPerSecond();
     ResourceMonitor stallResources = ResourceMonitor.createMonitor(config.node().dataDirectory());
     backgroundExecutor =

@@ -46,6 +46,11 @@ public final class EngineNodeStore implements NodeStore {
   }
 
   @Override
+  public void resizeCache(long deltaBytes) {
+    cache.resizeCache(deltaBytes);
+  }
+
+  @Override
   public long getChangeCount() {
     return scheduler.getChangeCount();
   }

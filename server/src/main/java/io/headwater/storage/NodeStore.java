@@ -13,6 +13,9 @@ public interface NodeStore extends AutoCloseable {
    */
   void reclaimSpace(long spareBytes, long minFreeBytes);
 
+  /** See {@link io.headwater.storage.cache.RecordCache#resizeCache}. */
+  void resizeCache(long deltaBytes);
+
   /** Returns the number of key changes that all partitions have committed since the start. */
   long getChangeCount();
 

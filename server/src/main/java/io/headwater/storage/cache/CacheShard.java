@@ -46,6 +46,16 @@ public final class CacheShard {
     entries = new EntryStore(memory);
   }
 
+  /** See {@link EntryStore#setUnusedBytes}. */
+  MemorySegment setUnusedBytes(long unusedBytes) {
+    lock.lock();
+    try {
+      return entries.setUnusedBytes(unusedBytes);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /**
    * The result has no record if that is large; see {@link RecordCache#getLargeRecords}.
    *

@@ -1,5 +1,6 @@
 package io.headwater.storage.cache;
 
+import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -8,8 +9,8 @@ import java.util.function.IntUnaryOperator;
  */
 final class EntryRing {
   private final int start;
-  private final int end;
   private final IntUnaryOperator evictor;
+  private int end;
   private int head;
   private int tail;
   private int limit;
@@ -52,6 +53,36 @@ final class EntryRing {
       }
     }
     return claimHead(size);
+  }
+
+  /**
+   * Moves the end of the range to {@code newEnd}. {@code remover} gets the offset of each entry
+   * that extends beyond it, while the range still contains that entry.
+   */
+  void setEnd(int newEnd, IntUnaryOperator sizeReader, IntConsumer remover) {
+    limit = truncateEntries(tail, limit, newEnd, sizeReader, remover);
+    head = truncateEntries(start, head, newEnd, sizeReader, remover);
+    end = newEnd;
+  }
+
+  /** Returns the end of the entries in [from, to) that remain. */
+  private static int truncateEntries(
+      int from, int to, int newEnd, IntUnaryOperator sizeReader, IntConsumer remover) {
+    if (to <= newEnd) {
+      return to;
+    }
+    int retainedEnd = from;
+    int offset = from;
+    while (offset < to) {
+      int entryEnd = offset + sizeReader.applyAsInt(offset);
+      if (entryEnd <= newEnd) {
+        retainedEnd = entryEnd;
+      } else {
+        remover.accept(offset);
+      }
+      offset = entryEnd;
+    }
+    return retainedEnd;
   }
 
   /** Returns the offset of the next {@code size} bytes, which may overlap the oldest entry. */

@@ -116,6 +116,7 @@ final class EntryStore {
 
   private final MemorySegment memory;
   private final int capacity;
+  private final int maxMainBytes;
   private final int hotUseDistance;
   private final Long2IntOpenHashMap offsets = new Long2IntOpenHashMap();
   private final EntryRing mainRing;
@@ -134,11 +135,33 @@ final class EntryStore {
     this.memory = memory;
     capacity = Math.toIntExact(memory.byteSize());
     hotUseDistance = capacity / BYTES_PER_HOT_USE;
-    int mainBytes = (capacity - capacity / PROBATION_DIVISOR) & -Long.BYTES;
-    mainRing = new EntryRing(0, mainBytes, this::evictFromMain);
-    probationRing = new EntryRing(mainBytes, capacity, this::evictFromProbation);
+    maxMainBytes = (capacity - capacity / PROBATION_DIVISOR) & -Long.BYTES;
+    mainRing = new EntryRing(0, maxMainBytes, this::evictFromMain);
+    probationRing = new EntryRing(maxMainBytes, capacity, this::evictFromProbation);
     ghosts = new int[capacity / BYTES_PER_GHOST + 1];
     offsets.defaultReturnValue(ABSENT);
+  }
+
+  /**
+   * Evicts the entries in the last {@code unusedBytes} of the main ring, and returns that memory.
+   * The store does not access it until a call with a lower value, and then ignores its contents.
+   * The ring keeps room for the largest entry.
+   */
+  MemorySegment setUnusedBytes(long unusedBytes) {
+    int mainBytes = Math.clamp(maxMainBytes - unusedBytes, getMaxEntryBytes(), maxMainBytes);
+    mainRing.setEnd(
+        mainBytes,
+        offset -> getField(offset, SIZE_OFFSET),
+        offset -> {
+          if (hasAnyFlag(offset, INDEXED_FLAG)) {
+            removeFromIndex(offset);
+          }
+        });
+    return memory.asSlice(mainBytes, maxMainBytes - mainBytes);
+  }
+
+  private int getMaxEntryBytes() {
+    return capacity / 4;
   }
 
   /** Returns the offset of an entry, which is valid until the next {@link #writeEntry}. */
@@ -249,7 +272,7 @@ final class EntryStore {
       removeFromIndex(oldOffset);
     }
     int size = Math.max(MIN_ENTRY_BYTES, (usedBytes + slackBytes + Long.BYTES - 1) & -Long.BYTES);
-    if (size > capacity / 4) {
+    if (size > getMaxEntryBytes()) {
       return ABSENT;
     }
     int offset = allocateEntry(size, (flags & TRANSIENT_FLAG) == 0 && (reused || hasSpareSpace()));

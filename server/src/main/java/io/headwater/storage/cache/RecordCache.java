@@ -22,6 +22,24 @@ public final class RecordCache implements AutoCloseable {
   /** Large records take this part of the capacity on the heap: at most a seventh of the heap. */
   private static final int LARGE_RECORD_DIVISOR = 8;
 
+  /** {@link #resizeCache} leaves at least this size, and this part of the initial capacity. */
+  private static final long MIN_RESIZED_BYTES = 64 << 20;
+
+  private static final double MIN_RESIZED_FRACTION = 0.4;
+
+  /** A multiple of the page size on all supported systems. */
+  private static final long PAGE_ALIGNMENT_BYTES = 64 << 10;
+
+  private static final int MADV_DONTNEED = 4;
+
+  private static final LibcFunction MADVISE =
+      new LibcFunction(
+          "madvise",
+          FunctionDescriptor.of(
+              ValueLayout.JAVA_INT,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_INT));
   private static final LibcFunction MALLOC =
       new LibcFunction("malloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG));
   private static final LibcFunction FREE =
@@ -31,6 +49,8 @@ public final class RecordCache implements AutoCloseable {
   private final CacheShard[] shards;
   private final LruCache<RecordHash, byte[]> largeRecords;
   private final AtomicInteger lastOwner = new AtomicInteger();
+  private final long maxUnusedBytes;
+  private long unusedBytes;
 
   /** A {@code capacityBytes} of 0 caches nothing. */
   @SuppressWarnings("MustBeClosedChecker")
@@ -45,6 +65,8 @@ public final class RecordCache implements AutoCloseable {
     MemorySegment memory =
         arena == null ? MemorySegment.NULL : allocateMemory(shardBytes * shardCount, arena);
     largeRecords = new LruCache<>(capacityBytes / LARGE_RECORD_DIVISOR, record -> record.length);
+    long minBytes = Math.max(MIN_RESIZED_BYTES, (long) (capacityBytes * MIN_RESIZED_FRACTION));
+    maxUnusedBytes = Math.max(0, capacityBytes - minBytes);
     shards = new CacheShard[shardCount];
     for (int index = 0; index < shardCount; index++) {
       shards[index] = new CacheShard(memory.asSlice(index * shardBytes, shardBytes));
@@ -65,6 +87,30 @@ public final class RecordCache implements AutoCloseable {
 
   public CacheShard getShard(long keyHash) {
     return shards[(int) (((keyHash & 0xFFFF_FFFFL) * shards.length) >>> Integer.SIZE)];
+  }
+
+  /**
+   * Adds {@code deltaBytes} to the capacity, up to its initial value and down to a minimum. A
+   * negative value evicts entries and returns their pages to the system. Does nothing once closed.
+   */
+  public synchronized void resizeCache(long deltaBytes) {
+    long newUnusedBytes = Math.clamp(unusedBytes - deltaBytes, 0, maxUnusedBytes);
+    if (newUnusedBytes == unusedBytes || arena == null || !arena.scope().isAlive()) {
+      return;
+    }
+    unusedBytes = newUnusedBytes;
+    for (CacheShard shard : shards) {
+      releasePages(shard.setUnusedBytes(unusedBytes / shards.length));
+    }
+  }
+
+  private static void releasePages(MemorySegment memory) {
+    long startAddress = (memory.address() + PAGE_ALIGNMENT_BYTES - 1) & -PAGE_ALIGNMENT_BYTES;
+    long endAddress = (memory.address() + memory.byteSize()) & -PAGE_ALIGNMENT_BYTES;
+    if (startAddress < endAddress) {
+      // A failure only leaves the pages resident.
+      var _ = MADVISE.callFunction(startAddress, endAddress - startAddress, MADV_DONTNEED);
+    }
   }
 
   /** Frees the memory. Later accesses throw {@link IllegalStateException}. */

@@ -8,6 +8,7 @@ import io.headwater.record.Key;
 import io.headwater.record.KeyState;
 import io.headwater.record.Version;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -105,6 +106,49 @@ class CacheShardTest {
       }
     }
     assertThat(hitCount).isGreaterThan(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void neitherReadsNorWritesItsUnusedMemory(int seed) {
+    var random = new Random(seed);
+    int capacityBytes = seed << 15;
+    var shard = new CacheShard(MemorySegment.ofArray(new long[capacityBytes / Long.BYTES]));
+    Map<Key, byte[]> expectedRecords = new HashMap<>();
+    int hitCount = 0;
+    for (int round = 0; round < 2000; round++) {
+      MemorySegment unused = shard.setUnusedBytes(random.nextInt(capacityBytes)).fill((byte) -1);
+      byte[] expectedBytes = unused.toArray(ValueLayout.JAVA_BYTE);
+      for (int step = random.nextInt(300); step > 0; step--) {
+        Key key = createKey(random.nextInt(1 + random.nextInt(500)));
+        byte[] record = shard.getRecord(OWNER, key);
+        if (record != null) {
+          assertThat(record).isEqualTo(expectedRecords.get(key));
+          hitCount++;
+        }
+        if (random.nextBoolean()) {
+          record = new byte[1 + random.nextInt(random.nextInt(50) == 0 ? capacityBytes / 4 : 600)];
+          random.nextBytes(record);
+          putRecord(shard, key, record);
+          expectedRecords.put(key, record);
+        }
+      }
+      assertThat(unused.mismatch(MemorySegment.ofArray(expectedBytes))).isEqualTo(-1);
+    }
+    assertThat(hitCount).isGreaterThan(5000);
+  }
+
+  @Test
+  void keepsItsOtherEntriesWhenItShrinksAndRegainsItsCapacity() {
+    var shard = new CacheShard(MemorySegment.ofArray(new long[CAPACITY_BYTES / Long.BYTES]));
+    countMisses(shard, 0, ENTRY_COUNT * 3 / 4);
+
+    shard.setUnusedBytes(CAPACITY_BYTES / 2);
+    shard.setUnusedBytes(0);
+
+    assertThat(countMisses(shard, 0, ENTRY_COUNT * 3 / 4))
+        .isBetween(ENTRY_COUNT / 4, ENTRY_COUNT * 2 / 5);
+    assertThat(countMisses(shard, 0, ENTRY_COUNT * 3 / 4)).isZero();
   }
 
   private static CacheShard createFullShard() {
