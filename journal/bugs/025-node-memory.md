@@ -81,3 +81,25 @@ Three further single runs of the script's load separate the heap from the rest, 
 | Limited to 320 MiB | 719 | 405 |
 
 So even collecting after each large write would save only about 260 MiB.
+
+## With values in pieces or in blob files
+
+Both designs above were then measured in a whole node of 384 MiB, under the script's 48 writes of 16 MB. For pieces, each value was a list of 250 elements,
+whose [pages are logged in batches of 1 MiB](../decisions/spilled-writes.md). For blob files, a throw-away build set `enable_blob_files` and a `min_blob_size` of 1 MiB in all families.
+"Collected" is a full collection after every 10 ms without one. These are single runs, at a load average of 40 to 90.
+
+| Storage | Heap | Writers | Peak, MiB | Duration, s |
+|---|---|--:|--:|--:|
+| One row | Default | 8 | 943 | 28 |
+| Blob files | Default | 8 | 821 | 29 |
+| Blob files | 256 MiB | 1 | 465 | 33 |
+| Blob files | Collected | 1 | 407 | 68 |
+| Pieces | Default | 8 | 619, with one write refused | 35 |
+| Pieces | Default | 1 | 513 | 28 |
+| Pieces | 192 MiB | 1 | 391 | 33 |
+| Pieces | Collected | 8 | 507 | 102 |
+| Pieces | Collected | 1 | **370** | 143 |
+
+So the budget can be met, but only with all of these: pieces, one large request at a time, and a heap that is collected at once. That run took five times as long.
+It was not built for strings. Pieces at fixed offsets would lose the deltas of a value whose bytes shift, and no pieces keep those of a zlib stream, so the link would pay for the memory at every node size.
+The bug stays open.

@@ -3,6 +3,8 @@
 **Problem.** A collection was one record. Every replica copied and hashed it for each write, so `ZADD` on 100,000 members cost 240 to 630 times Valkey's CPU time,
 and a sorted set ended at about 640,000 members. [The manual](../../docs/using/commands.md#large-collections) has the result and its limits.
 
+The limits on one write below were lifted by [spilled writes](spilled-writes.md).
+
 ## Decisions
 
 The starting point was section 2 of [store format 3](store-format-3.md). Most of what it planned turned out to be unnecessary.
