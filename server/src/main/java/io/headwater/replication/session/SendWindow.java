@@ -29,11 +29,14 @@ public final class SendWindow {
   /** The room of the stream above that of the repairs. */
   private static final long EXTRA_STREAM_BYTES = 2 << 20;
 
+  /** Repairs may have this much unconfirmed even if a backlog of the stream fills the window. */
+  private static final long RESERVED_REPAIR_BYTES = 512 << 10;
+
   /** A packet whose records are smaller needs no {@link SourceMessage.Reserve}. */
   private static final long MIN_RESERVED_BYTES = 384 << 10;
 
   private record SentPacket(
-      long offset, long byteCount, HeapBudget.Account memory, long heapBytes) {}
+      long offset, long byteCount, SiteLink.Traffic traffic, long heapBytes) {}
 
   private final LeaderContext context;
   private final SessionChannel channel;
@@ -44,6 +47,7 @@ public final class SendWindow {
   private final Deque<SentPacket> unconfirmedPackets = new ArrayDeque<>();
   private long maxRepairBytes = MIN_REPAIR_BYTES;
   private long unconfirmedBytes;
+  private long unconfirmedRepairBytes;
   private long lastSendNanos;
 
   public SendWindow(LeaderContext context, SessionChannel channel, String sink) {
@@ -91,9 +95,12 @@ public final class SendWindow {
   }
 
   public boolean hasCapacity(SiteLink.Traffic traffic) {
-    long maxBytes = maxRepairBytes + (traffic == SiteLink.Traffic.STREAM ? EXTRA_STREAM_BYTES : 0);
+    boolean fits =
+        traffic == SiteLink.Traffic.STREAM
+            ? unconfirmedBytes < maxRepairBytes + EXTRA_STREAM_BYTES
+            : unconfirmedBytes < maxRepairBytes || unconfirmedRepairBytes < RESERVED_REPAIR_BYTES;
     return !scope.isClosed()
-        && unconfirmedBytes < maxBytes
+        && fits
         && getLink().hasCapacity(context.getReplica().getPartition(), traffic);
   }
 
@@ -116,10 +123,10 @@ public final class SendWindow {
         new SentPacket(
             packet.offset(),
             packet.estimateBytes(),
-            getMemory(traffic),
+            traffic,
             packet.estimateHeapBytes()));
     getMemory(traffic).chargeBytes(unconfirmedPackets.getLast().heapBytes);
-    unconfirmedBytes += unconfirmedPackets.getLast().byteCount;
+    addUnconfirmedBytes(traffic, unconfirmedPackets.getLast().byteCount);
     return packet;
   }
 
@@ -132,8 +139,13 @@ public final class SendWindow {
   public void confirmPackets(long endOffset) {
     while (!unconfirmedPackets.isEmpty() && unconfirmedPackets.element().offset < endOffset) {
       SentPacket confirmed = unconfirmedPackets.remove();
-      unconfirmedBytes -= confirmed.byteCount;
-      confirmed.memory.releaseBytes(confirmed.heapBytes);
+      addUnconfirmedBytes(confirmed.traffic, -confirmed.byteCount);
+      getMemory(confirmed.traffic).releaseBytes(confirmed.heapBytes);
     }
+  }
+
+  private void addUnconfirmedBytes(SiteLink.Traffic traffic, long byteCount) {
+    unconfirmedBytes += byteCount;
+    unconfirmedRepairBytes += traffic == SiteLink.Traffic.REPAIR ? byteCount : 0;
   }
 }
