@@ -42,7 +42,7 @@ With all rules, it finds no violation in 33 million states (two promotions, thre
 
 An independent test with five sites found that concurrent candidacies can all withdraw, and leave the sites with different promises, whose ballots never formed a majority.
 Each promise also restarted the silence, so the outage counted toward `failover_max_lag`. Both now refer to the last epoch that is not withdrawn.
-The simulation did not reproduce that race in twelve timings, so no test is known to fail without this change.
+`AutomaticFailoverTest.takesOverAfterOnlyTheOtherSinkHasPromisedAWithdrawnEpoch` reaches that state by dropping one reply, and fails if ballots name the promise.
 
 ## A sink's coordinator changes
 

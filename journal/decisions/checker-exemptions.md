@@ -89,7 +89,9 @@ An event explains the difference only through the epochs in which it acted. Once
 | `sink add`, `remove` or `reset` with `--force` | Its source's epoch is on one branch or is the last common one, and the sink or a source of the branches was added, removed or emptied | Sites can then disagree about who votes. A site that no such event has touched is a voter for all of them. |
 | A rollback of a site | The state precedes it, or an epoch on exactly one branch had forked or was promised there before it | The site has forgotten only the past. |
 
-A learner that is promoted counts as having served its fork, as an admitted one has.
+A learner that is promoted counts as having served its fork, as an admitted one has. The first 80 seeds showed that omission (100000002), and nothing else.
+Then 300 seeds of the ranges 1, 2, 4, 5 and 6 passed, with 4,620 forks after an override that had not been checked before, and 1,463 quarantined keys. Another 540 passed too. So the wide exemptions had hidden no bug that these seeds reach.
+`RemovedRuleTest` checks that both checkers still catch a removed rule after a forced promotion.
 
 ## Commands in the final phase
 

@@ -165,7 +165,7 @@ Skipping the codec or the JSON would weaken each seed. `scripts/simulate` now us
 | All | | 7,339 | 3,321 | 9 |
 
 Every seed of range 5 has sink changes, restores and repeated promotions. Seeds that were running when a batch was stopped are not counted.
-Two of those **have no verdict** after 6 more CPU-minutes each: 750001045 and 750001087. They repair collections with some 50,000 writes under limits of one key per message, and their simulated time still advances.
+Two of those had [no verdict](#four-slow-seeds-of-release-040) after 6 more CPU-minutes each: 750001045 and 750001087. They repair collections with some 50,000 writes under limits of one key per message, and their simulated time still advances.
 
 | Seed | Verdict | Cause and change |
 |---|---|---|
@@ -179,3 +179,18 @@ Two of those **have no verdict** after 6 more CPU-minutes each: 750001045 and 75
 | 150000069 | Simulated operator | A status showed a demoted site whose partitions still accepted writes, and the operator took it for the source. |
 
 Each fixed seed but 542000014 was replayed on its own build with only its change, and passed. That one has a scripted test instead.
+
+## Four slow seeds of release 0.4.0
+
+All ran at `6582c268`. Three combine paged collections, which have thousands of records, with limits that were reduced for a few small keys.
+To tell a stall from that, each was replayed with a longer deadline, and with limits restored at the moment of the original one.
+
+| Seed | Reduced limit | Observed | Verdict |
+|---|---|---|---|
+| 777000185 | A sink indexes 256 bytes of keys per sketch, instead of 4 MiB. | The candidate exchanges 45 sketches a second, and forks after about 150 s. The sinks had not caught up with the writes at 325 s. With all limits restored at 113 s, it forks within 16 s and passes. | False alarm |
+| 750001087 | One key per page of a listing, instead of 8,192 | It fails the deadline at 119 s after 46,000 chunks. With the limits of fullsync restored then, it passes 18 s later. | False alarm |
+| 750001045 | The same, and four keys per chunk | 100,000 chunks by then; it passes 8 s after they are restored. `CompleteListings` scans a slot group for each page, which took its CPU time, and was turned off for these replays. | False alarm |
+| 777000296 | None | It passes unchanged. | Only slow |
+
+The deadline was not changed, so a seed from 700,000,000 whose remainder by 7 is 3 can still fail in this way.
+On the code of release 0.5.0, where their schedules differ, 777000185 again misses the deadline in a fullsync, and the other three pass.

@@ -118,3 +118,14 @@ The other files were refactored, changed paths or displayed text, or gained case
 
 With a write buffer, the wandering steal time of `LeaderPlacementTest` takes 90 instead of 130 CPU-seconds (one run each), and all of the class's statistics that were compared are equal.
 Most of the difference is `HashIndex.iterateHashes`, which builds 256 streams per checkpoint, even for empty tables. Other simulations without a write buffer probably pay that too.
+
+## Gaps closed for release 0.5.0
+
+| Gap | Now |
+|---|---|
+| `LoadBalanceTest` allowed 25 moves. | The limit is 20 again for both workloads, which make 18 and 16. |
+| The test of 200 nodes lost no zone. | A second one has five replicas of 200 partitions, and loses a zone. |
+| A new source leader ignores completed ranges. | `FullsyncLeaderChangeTest.newSourceLeaderStartsWithTheRangesThatTheSinkHasCompleted` fails with that mutation. |
+| A window stops at 1 MiB. | `DelayWindowTest.growsToOneGigabitOnAPathWithoutAQueue` fails with it, and runs in CI. |
+| Only a mock covered `WAIT` beside a member that is added later. | `ForwardedWritesTest.sinkCountsAMemberThatWasAddedLaterOnlyForTheWritesThatItHolds` fails if a sink counts all members. |
+| A relay that loses packets | No new test. Connections lose nothing without closing, which restarts the sessions, and `RelayTreeTest` covers a relay whose codec passes nothing on. |

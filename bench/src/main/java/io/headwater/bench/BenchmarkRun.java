@@ -35,6 +35,11 @@ final class BenchmarkRun {
   /** The time in which every process learns that the last one has reached the start barrier. */
   private static final Duration START_DELAY = Duration.ofSeconds(10);
 
+  /** Returns the number of keys by site. */
+  interface KeyCounter {
+    Map<String, Long> countKeys() throws IOException, InterruptedException;
+  }
+
   private static final int KEY_COUNT_ATTEMPTS = 30;
   private static final Duration KEY_COUNT_RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -273,24 +278,26 @@ final class BenchmarkRun {
     return new RunRecording.Comparison(
         comparedKeyCount + fillerKeyCount,
         existingKeyCount + generator.countPresentKeys() + fillerKeyCount,
-        countKeys());
+        countKeys(sites::countKeys, KEY_COUNT_RETRY_DELAY, output));
   }
 
   /**
    * While a leader moves, {@code DBSIZE} fails, or the sum over the nodes has its partition twice
    * or not at all. Without counts, the comparison of values remains.
    */
-  private Map<String, Long> countKeys() throws InterruptedException {
+  static Map<String, Long> countKeys(
+      KeyCounter counter, Duration retryDelay, Consumer<String> output)
+      throws InterruptedException {
     for (int attempt = 0; attempt < KEY_COUNT_ATTEMPTS; attempt++) {
       try {
-        Map<String, Long> keyCounts = sites.countKeys();
-        if (keyCounts.equals(sites.countKeys())) {
+        Map<String, Long> keyCounts = counter.countKeys();
+        if (keyCounts.equals(counter.countKeys())) {
           return keyCounts;
         }
         output.accept("  the key counts changed between two readings");
       } catch (IOException e) {
         output.accept("  counting the keys failed: " + e.getMessage());
-        Thread.sleep(KEY_COUNT_RETRY_DELAY);
+        Thread.sleep(retryDelay);
       }
     }
     return Map.of();

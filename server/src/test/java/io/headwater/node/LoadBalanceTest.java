@@ -29,7 +29,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadBalanceTest {
@@ -117,8 +116,8 @@ class LoadBalanceTest {
    * a disk is slow above 1.4 times the usual load, as on machines whose data exceeds the memory.
    */
   @ParameterizedTest
-  @CsvSource({"0, 25", "4, 20"})
-  void wanderingStealTimeAndColdCachesCauseFewMoves(int saturatingLeaderCount, int maxMoveCount) {
+  @ValueSource(ints = {0, 4})
+  void wanderingStealTimeAndColdCachesCauseFewMoves(int saturatingLeaderCount) {
     startSite(MEMBER_COUNT, PARTITION_COUNT);
     List<CoreDeployment.Host> hosts = List.copyOf(deployment.hosts.values());
     hosts.forEach(host -> host.engine.setFileBytes(10L << 30));
@@ -171,7 +170,7 @@ class LoadBalanceTest {
     System.out.printf("moves=%d maxLeaders=%d causes=%s%n", moveCount, maxLeaderCount, causes);
     assertThat(causes).containsExactly(Resource.CPU_STEAL);
     assertThat(maxLeaderCount).isLessThanOrEqualTo(8);
-    assertThat(moveCount).isBetween(1, maxMoveCount);
+    assertThat(moveCount).isBetween(1, 20);
   }
 
   @Test

@@ -68,7 +68,14 @@ class RepairBesideBacklogTest {
   }
 
   private long getSequence(String node) {
-    return sites.deployment.getCore(node).findPartition(0).getReplica().getAppliedState().position().sequence();
+    return sites
+        .deployment
+        .getCore(node)
+        .findPartition(0)
+        .getReplica()
+        .getAppliedState()
+        .position()
+        .sequence();
   }
 
   private byte[] createRandomRecord(int valueBytes) {

@@ -121,10 +121,7 @@ public final class SendWindow {
     Packet packet = transmitPacket(message, statements, traffic);
     unconfirmedPackets.add(
         new SentPacket(
-            packet.offset(),
-            packet.estimateBytes(),
-            traffic,
-            packet.estimateHeapBytes()));
+            packet.offset(), packet.estimateBytes(), traffic, packet.estimateHeapBytes()));
     getMemory(traffic).chargeBytes(unconfirmedPackets.getLast().heapBytes);
     addUnconfirmedBytes(traffic, unconfirmedPackets.getLast().byteCount);
     return packet;

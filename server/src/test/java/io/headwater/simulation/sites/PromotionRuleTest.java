@@ -37,6 +37,25 @@ final class PromotionRuleTest {
     assertThat(sites.listLostWrites(siteA)).isEmpty();
   }
 
+  /** An override excuses nothing once all sites follow its epoch. */
+  @Test
+  void keepsShownWritesAndRefusesNoKeyAfterAnEarlierForcedPromotion() {
+    sites.isolateAllSites();
+    sites.forcePromotion(siteC, 0);
+    sites.deployment.network.healAll();
+    sites.checkConvergence();
+    sites.isolateSite(siteB);
+    int write = sites.replicateWrite(siteC, key, siteA);
+    sites.connectOnly(siteA, siteB);
+    int lostWrite = sites.writeKey(siteC, key);
+
+    sites.promoteSite(siteB, 0);
+
+    assertThat(sites.readKey(siteB, key)).isEqualTo(write);
+    sites.checkConvergenceWithoutApply();
+    assertThat(sites.listLostWrites(siteC)).containsExactly(lostWrite);
+  }
+
   /** WITHOUT_SINK_FENCE */
   @Test
   void sinkThatHasPromisedTakesNoChangeOfTheFormerSource() {

@@ -5,6 +5,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each script passes on the real classes, and fails in the named checker without one takeover rule.
@@ -42,8 +44,13 @@ final class RemovedRuleTest {
             "candidateShowsNothingThatItHasCopiedBeforeItsFork");
   }
 
-  @Test
-  void catchesAPromotionWithoutCatchUp() throws ReflectiveOperationException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "copiesWhatTheOtherSinkHasShown",
+        "keepsShownWritesAndRefusesNoKeyAfterAnEarlierForcedPromotion"
+      })
+  void catchesAPromotionWithoutCatchUp(String testName) throws ReflectiveOperationException {
     ClassDesc request = ClassDesc.of("io.headwater.replication.takeover.PromotionRequest");
     new MethodReplacingLoader(
             SELECTION,
@@ -55,10 +62,7 @@ final class RemovedRuleTest {
                         request, "candidateSite", MethodTypeDesc.of(ConstantDescs.CD_String))
                     .areturn())
         .addReplacement(SELECTION, "findContradictedSink", RemovedRuleTest::returnNull)
-        .assertCaught(
-            PromotionKeepsShownWrites.class,
-            PromotionRuleTest.class,
-            "copiesWhatTheOtherSinkHasShown");
+        .assertCaught(PromotionKeepsShownWrites.class, PromotionRuleTest.class, testName);
   }
 
   @Test
@@ -151,13 +155,15 @@ final class RemovedRuleTest {
             "refusesAValueWhoseDeleteItHasShownTwoPromotionsAgo");
   }
 
-  @Test
-  void catchesAQuarantineOfASourcesOwnWrite() throws ReflectiveOperationException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sinkThatHasPromisedTakesNoChangeOfTheFormerSource",
+        "keepsShownWritesAndRefusesNoKeyAfterAnEarlierForcedPromotion"
+      })
+  void catchesAQuarantineOfASourcesOwnWrite(String testName) throws ReflectiveOperationException {
     new MethodReplacingLoader(DIVERGENCE, "shownPositionLost", RemovedRuleTest::returnTrue)
-        .assertCaught(
-            NoRefusalWithoutForce.class,
-            PromotionRuleTest.class,
-            "sinkThatHasPromisedTakesNoChangeOfTheFormerSource");
+        .assertCaught(NoRefusalWithoutForce.class, PromotionRuleTest.class, testName);
   }
 
   @Test
