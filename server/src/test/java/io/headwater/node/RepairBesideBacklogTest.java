@@ -45,7 +45,7 @@ class RepairBesideBacklogTest {
     keepBacklog();
 
     sites.deployment.simulator.runUntil(
-        () -> getSinkProgress().state() == State.STREAMING, Duration.ofSeconds(120));
+        () -> getSinkProgress().state() == State.STREAMING, Duration.ofMinutes(2));
 
     assertThat(countBacklogWrites()).isGreaterThan(BACKLOG_WRITE_COUNT / 2);
   }
