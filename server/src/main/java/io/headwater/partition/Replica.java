@@ -28,6 +28,7 @@ import io.headwater.raft.StateMachine;
 import io.headwater.raft.Terms;
 import io.headwater.record.Key;
 import io.headwater.record.KeyMetadata;
+import io.headwater.record.LeafRange;
 import io.headwater.record.Version;
 import io.headwater.runtime.Futures;
 import io.headwater.runtime.PauseDetector;
@@ -529,6 +530,11 @@ public final class Replica implements ReadPipeline.Host {
     public void flushState(Consumer<LogPosition> callback) {
       LogPosition applied = header.applied();
       store.flush(() -> callback.accept(applied));
+    }
+
+    @Override
+    public long getStateBytes() {
+      return valid ? store.summarizeLeaves(LeafRange.ALL).recordBytes() : UNKNOWN_BYTES;
     }
 
     @Override

@@ -33,6 +33,11 @@ record StoreSnapshotReader(Export export, Consumer<String> damageListener)
   }
 
   @Override
+  public void preferDifferences() {
+    export.exporter().preferDifferences();
+  }
+
+  @Override
   public LogPosition getPosition() {
     return StoreHeader.decodeHeader(export.header()).applied();
   }

@@ -27,10 +27,10 @@ public interface Consensus {
   void markGroupExisting(int groupId);
 
   /**
-   * Lets this node's leaders change several voters in one step, through a {@link Membership.Joint}.
-   * Call it once every node of the site can read such entries.
+   * Sets the site's {@code cluster_version}, which is 1 at first. From 2, leaders change several
+   * voters through a {@link Membership.Joint}, and followers report an exhausted disk.
    */
-  void enableJointConsensus();
+  void setClusterVersion(int clusterVersion);
 
   /** Stops the local replica of {@code groupId} and releases its part of the log. */
   void removeGroup(int groupId);

@@ -2,6 +2,7 @@ package io.headwater.raft;
 
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
+import io.headwater.raft.Message.DiskExhausted;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotChunk;
 import io.headwater.raft.Message.SnapshotGrant;
@@ -153,6 +154,10 @@ final class Follower implements Role {
   }
 
   private void sendResponse(int attempt, boolean accepted, LogPosition position) {
+    long maxStateBytes = replica.machine.pollStateBytesAtExhaustion();
+    if (maxStateBytes != StateMachine.UNKNOWN_BYTES) {
+      replica.sendMessage(leaderNodeId, new DiskExhausted(maxStateBytes, replica.context.freeBytes));
+    }
     replica.sendMessage(
         leaderNodeId,
         new AppendResponse(

@@ -23,6 +23,7 @@ final class FollowerProgress {
   private record SentAppend(long lastIndex, long byteCount, long excessBytes) {}
 
   final int nodeId;
+  final GrowthLimit growthLimit;
   private final GroupReplica replica;
   private final Leader leader;
   private final GroupLog log;
@@ -68,6 +69,7 @@ final class FollowerProgress {
     this.log = replica.log;
     this.memory = replica.context.getAppendBudget(nodeId).openAccount();
     this.nodeId = nodeId;
+    this.growthLimit = new GrowthLimit(replica);
     this.nextIndex = nextIndex;
     this.initialNextIndex = nextIndex;
     this.retainedLog = log.getRetainedLog();
@@ -84,6 +86,7 @@ final class FollowerProgress {
   void handleResponse(AppendResponse response) {
     silentTicks = 0;
     responded = true;
+    growthLimit.handleResponse();
     stateValid = response.stateValid();
     paused = response.paused();
     appliedIndex = response.appliedIndex();
@@ -139,6 +142,7 @@ final class FollowerProgress {
     long windowBytes = replica.context.getGroupWindowBytes();
     long maxBytes = Math.min(windowBytes, MAX_APPEND_BYTES);
     while (!probing
+        && !isWithheld()
         && countsTowardQuorum()
         && !reading
         && !throttled
@@ -242,6 +246,15 @@ final class FollowerProgress {
 
   void handleTick() {
     silentTicks = Math.min(silentTicks + 1, Ticks.FOLLOWER_TIMEOUT);
+    growthLimit.handleTick();
+  }
+
+  /** Returns whether the {@link GrowthLimit} stops the entries. */
+  boolean isWithheld() {
+    return growthLimit.isActive()
+        && stateValid
+        && growthLimit.isExceededFrom(nextIndex)
+        && leader.canCommitWithoutExhaustedDisks();
   }
 
   boolean countsTowardQuorum() {
@@ -265,7 +278,7 @@ final class FollowerProgress {
   }
 
   boolean needsSnapshot() {
-    return hasRespondedRecently() && countsTowardQuorum() && (!stateValid || isBehindLog());
+    return hasRespondedRecently() && countsTowardQuorum() && (isWithheld() ? growthLimit.permitsSnapshot() : !stateValid || isBehindLog());
   }
 
   private boolean hasRespondedRecently() {

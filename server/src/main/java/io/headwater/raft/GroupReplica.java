@@ -3,6 +3,7 @@ package io.headwater.raft;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
+import io.headwater.raft.Message.DiskExhausted;
 import io.headwater.raft.Message.ReadProbe;
 import io.headwater.raft.Message.ReadReply;
 import io.headwater.raft.Message.SnapshotAck;
@@ -203,10 +204,13 @@ final class GroupReplica {
       case ReadReply reply -> reads.handleReply(senderNodeId, reply);
       case AppendResponse response when role instanceof Leader leader ->
           leader.handleAppendResponse(senderNodeId, response);
+      case DiskExhausted report when role instanceof Leader leader ->
+          leader.handleExhaustedDisk(senderNodeId, report);
       case SnapshotAck ack when role instanceof Leader leader -> leader.handleSnapshotAck(ack);
       case SnapshotGrant _ when role instanceof Leader leader ->
           leader.handleSnapshotGrant(senderNodeId);
       case AppendResponse _,
+          DiskExhausted _,
           SnapshotAck _,
           SnapshotGrant _,
           VoteRequest _,

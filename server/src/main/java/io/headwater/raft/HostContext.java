@@ -36,6 +36,9 @@ final class HostContext {
   /** Lets the time in which a chunk is read count toward its delay. */
   private static final long MAX_BURST_NANOS = 50_000_000;
 
+  /** A sink stops at half of its reserve, so that only a minority gets below a quarter. */
+  private static final int EXHAUSTED_RESERVE_DIVISOR = 4;
+
   final RaftConfig config;
   final int localNodeId;
 
@@ -67,8 +70,8 @@ final class HostContext {
   private long snapshotIdleNanos;
   private long slowStartNanos;
 
-  /** See {@link Consensus#enableJointConsensus}. */
-  volatile boolean jointConsensusEnabled;
+  /** See {@link Consensus#setClusterVersion}. */
+  volatile boolean release05Formats;
 
   /** See {@link RaftHost#prepareStop}. */
   volatile boolean stopping;
@@ -105,6 +108,11 @@ final class HostContext {
   /** Returns a positive random number with room to count upward. */
   long createId() {
     return random.nextLong(1, 1L << 55);
+  }
+
+  /** Returns whether this node asks its leaders to keep its replicas from growing. */
+  boolean isDiskExhausted() {
+    return release05Formats && freeBytes < config.minFreeBytes() / EXHAUSTED_RESERVE_DIVISOR;
   }
 
   void setGroupCount(int groupCount) {

@@ -1,6 +1,7 @@
 package io.headwater.raft;
 
 import io.headwater.raft.Message.AppendResponse;
+import io.headwater.raft.Message.DiskExhausted;
 import io.headwater.raft.Message.SnapshotAck;
 import io.headwater.raft.Message.SnapshotRequest;
 import io.headwater.raft.Message.TimeoutNow;
@@ -50,6 +51,7 @@ final class Leader implements Role {
   private long currentThroughIndex;
   private long nextCurrentThroughIndex;
   private long tickCount;
+  private long ticksWithoutCommit;
   private boolean commitNoticeQueued;
   private boolean commitNoticeDue;
   private boolean serving;
@@ -145,6 +147,25 @@ final class Leader implements Role {
     }
   }
 
+  void handleExhaustedDisk(int nodeId, DiskExhausted report) {
+    FollowerProgress follower = findFollower(nodeId);
+    if (follower != null) {
+      follower.growthLimit.handleReport(report);
+    }
+  }
+
+  /** A follower with a hung disk still responds, so the commits must also advance. */
+  boolean canCommitWithoutExhaustedDisks() {
+    return ticksWithoutCommit < Ticks.COMMIT_STALL_TIMEOUT
+        && Memberships.hasQuorum(
+            replica.getMembership(),
+            nodeId -> {
+              FollowerProgress follower = findFollower(nodeId);
+              return follower == null
+                  || (supportsQuorum(nodeId) && !follower.growthLimit.isActive());
+            });
+  }
+
   void produceOutput() {
     awaitLocalSync();
     advanceCommitIndex();
@@ -191,6 +212,7 @@ final class Leader implements Role {
         Memberships.computeQuorumIndex(replica.getMembership(), this::getCountedMatchIndex);
     if (quorumIndex >= firstIndexOfTerm && quorumIndex > replica.getCommitIndex()) {
       replica.advanceCommitIndex(quorumIndex);
+      ticksWithoutCommit = 0;
       queueCommitNotice();
     }
   }
@@ -227,7 +249,7 @@ final class Leader implements Role {
   long getReplicatedIndex() {
     long index = Long.MAX_VALUE;
     for (FollowerProgress follower : followers) {
-      if (follower.isResponsive()) {
+      if (follower.isResponsive() && !follower.isWithheld()) {
         index = Math.min(index, follower.getMatchIndex());
       }
     }
@@ -235,6 +257,7 @@ final class Leader implements Role {
   }
 
   void handleTick(boolean heartbeatDue) {
+    ticksWithoutCommit += replica.getCommitIndex() < log.getLastIndex() ? 1 : 0;
     if (++tickCount % CURRENT_INDEX_INTERVAL_TICKS == 0) {
       currentThroughIndex = nextCurrentThroughIndex;
       nextCurrentThroughIndex = Math.max(firstIndexOfTerm, replica.getCommitIndex());
@@ -379,7 +402,7 @@ final class Leader implements Role {
     Membership current = replica.getMembership();
     Membership next =
         Memberships.planStep(
-            current, target, localNodeId, replica.context.jointConsensusEnabled, this::isCurrent);
+            current, target, localNodeId, replica.context.release05Formats, this::isCurrent);
     if (!next.equals(current)) {
       LOGGER.info("{} changes to {}", replica, next);
       appendEntry(true, replica.getConfiguration().withMembership(next).encodePayload());
@@ -455,7 +478,7 @@ final class Leader implements Role {
         && receiver != null
         && receiver.needsSnapshot()
         && replica.context.outgoingSnapshots.tryAcquirePermit(nodeId)) {
-      snapshotSender = new SnapshotSender(replica, nodeId, receiver.isBehindLog());
+      snapshotSender = new SnapshotSender(replica, nodeId, receiver.isBehindLog() || receiver.isWithheld(), receiver.isWithheld());
       snapshotSender.start();
     }
   }

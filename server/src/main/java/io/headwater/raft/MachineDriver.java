@@ -80,6 +80,8 @@ final class MachineDriver {
 
   private volatile boolean stopped;
   private volatile long appliedIndex;
+  private volatile long stateBytes = StateMachine.UNKNOWN_BYTES;
+  private volatile boolean measuring;
 
   MachineDriver(GroupReplica replica, GroupReplica.Definition definition) {
     this.replica = replica;
@@ -145,6 +147,31 @@ final class MachineDriver {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the last {@link StateMachine#getStateBytes}, and starts to measure it again. */
+  long pollStateBytes() {
+    if (!measuring) {
+      measuring = true;
+      runUnlessStopped(
+          () -> {
+            stateBytes = machine.getStateBytes();
+            measuring = false;
+          });
+    }
+    return stateBytes;
+  }
+
+  /**
+   * Returns the size that the state had when the disk became exhausted, or after a later snapshot.
+   * It is unknown while the disk is not exhausted.
+   */
+  long pollStateBytesAtExhaustion() {
+    if (!replica.context.isDiskExhausted() || state != State.VALID) {
+      stateBytes = StateMachine.UNKNOWN_BYTES;
+      return StateMachine.UNKNOWN_BYTES;
+    }
+    return stateBytes == StateMachine.UNKNOWN_BYTES ? pollStateBytes() : stateBytes;
   }
 
   long getDispatchedIndex() {

@@ -119,7 +119,7 @@ final class Memberships {
    * consecutive quorums intersect. New members start as learners, voters are added before any is
    * removed, and {@code leaderNodeId} is never removed.
    *
-   * @param jointEnabled see {@link Consensus#enableJointConsensus}
+   * @param jointEnabled see {@link Consensus#setClusterVersion}
    * @param isCurrent whether a replica responds and has nearly all entries
    */
   static Membership planStep(

@@ -71,6 +71,9 @@ sealed interface Message {
       boolean paused)
       implements Message {}
 
+  /** Precedes the responses of a follower whose disk is exhausted; see {@link GrowthLimit}. */
+  record DiskExhausted(long maxStateBytes, long freeBytes) implements Message {}
+
   record Commit(long commitIndex) implements Message {}
 
   /** Tells a follower to start an election now, and to continue an unfinished membership change. */

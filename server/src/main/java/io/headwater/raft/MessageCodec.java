@@ -6,6 +6,7 @@ import io.headwater.binary.MalformedDataException;
 import io.headwater.raft.Message.Append;
 import io.headwater.raft.Message.AppendResponse;
 import io.headwater.raft.Message.Commit;
+import io.headwater.raft.Message.DiskExhausted;
 import io.headwater.raft.Message.ReadProbe;
 import io.headwater.raft.Message.ReadReply;
 import io.headwater.raft.Message.SnapshotAck;
@@ -50,6 +51,7 @@ final class MessageCodec {
   private static final int TOKEN_RESPONSE = 15;
   private static final int SNAPSHOT_REQUEST = 16;
   private static final int SNAPSHOT_GRANT = 17;
+  private static final int DISK_EXHAUSTED = 18;
 
   /** Receives the messages of a batch. */
   interface Handler {
@@ -104,6 +106,7 @@ final class MessageCodec {
         writer.writeByte(TOKEN_RESPONSE).writeVarint(response.recoveryId());
         writePosition(writer.writeBoolean(response.valid()), response.lastPosition());
       }
+      case DiskExhausted report -> writer.writeByte(DISK_EXHAUSTED).writeVarint(report.maxStateBytes()).writeVarint(report.freeBytes());
       case Commit commit -> writer.writeByte(COMMIT).writeVarint(commit.commitIndex());
       case TimeoutNow timeout ->
           writer
@@ -187,6 +190,7 @@ final class MessageCodec {
       case TOKEN_REQUEST -> new TokenRequest(reader.readVarint(), StopToken.readFrom(reader));
       case TOKEN_RESPONSE ->
           new TokenResponse(reader.readVarint(), reader.readBoolean(), readPosition(reader));
+      case DISK_EXHAUSTED -> new DiskExhausted(reader.readVarint(), reader.readVarint());
       case COMMIT -> new Commit(reader.readVarint());
       case TIMEOUT_NOW -> new TimeoutNow(reader.readNullable(Memberships::readFrom));
       case READ_PROBE -> new ReadProbe(reader.readVarint());

@@ -3,6 +3,7 @@ package io.headwater.raft;
 import io.headwater.runtime.BackgroundExecutor;
 import io.headwater.runtime.Clock;
 import io.headwater.runtime.Scheduler;
+import io.headwater.transport.ClusterVersionRange;
 import io.headwater.transport.PeerNetwork;
 import io.headwater.transport.PeerNetwork.Channel;
 import io.headwater.wal.Disk;
@@ -116,8 +117,8 @@ public final class RaftHost implements Consensus {
   }
 
   @Override
-  public void enableJointConsensus() {
-    context.jointConsensusEnabled = true;
+  public void setClusterVersion(int clusterVersion) {
+    context.release05Formats = clusterVersion >= ClusterVersionRange.RELEASE_0_5;
   }
 
   /** Also deletes the log of a group that was not started since the last restart. */

@@ -33,6 +33,7 @@ final class SnapshotSender {
   private final GroupReplica replica;
   private final HostContext context;
   private final boolean behindLog;
+  private final boolean diskExhausted;
   private final long transferId;
   private final ArrayDeque<SnapshotChunk> uninstalledChunks = new ArrayDeque<>();
   private @Nullable SnapshotReader reader;
@@ -56,11 +57,12 @@ final class SnapshotSender {
 
   private boolean closed;
 
-  SnapshotSender(GroupReplica replica, int followerNodeId, boolean behindLog) {
+  SnapshotSender(GroupReplica replica, int followerNodeId, boolean behindLog, boolean diskExhausted) {
     this.replica = replica;
     this.context = replica.context;
     this.followerNodeId = followerNodeId;
     this.behindLog = behindLog;
+    this.diskExhausted = diskExhausted;
     this.transferId = context.createId();
   }
 
@@ -178,6 +180,9 @@ final class SnapshotSender {
         () -> {
           try {
             if (firstChunk) {
+              if (diskExhausted) {
+                source.preferDifferences();
+              }
               source.resumeFrom(token);
             }
             int divisor = source.isCopyingFiles() ? FILE_COST_DIVISOR : 1;

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Consensus#startGroup}, where they may block.
  */
 public interface StateMachine {
+  /** A result of {@link #getStateBytes}. Such a group is replicated even to an exhausted disk. */
+  long UNKNOWN_BYTES = -1;
+
   /**
    * A committed entry.
    *
@@ -32,6 +35,9 @@ public interface StateMachine {
      * Precedes the first {@link #readChunk}, with the receiver's result of {@link #beginInstall}.
      */
     default void resumeFrom(byte[] resumeToken) {}
+
+    /** Before the first {@link #readChunk}: the receiver has no space for a second copy. */
+    default void preferDifferences() {}
 
     /** Returns whether the next chunk is a part of a file, which needs no decoding. */
     default boolean isCopyingFiles() {
@@ -63,6 +69,11 @@ public interface StateMachine {
 
   /** Follows each {@link #onLeadershipGained}. Proposals not yet applied may or may not commit. */
   void onLeadershipLost();
+
+  /** Returns a size of the state that is equal on all replicas at one position. */
+  default long getStateBytes() {
+    return UNKNOWN_BYTES;
+  }
 
   /** Makes all applied entries durable, then passes their last position to {@code callback}. */
   void flushState(Consumer<LogPosition> callback);

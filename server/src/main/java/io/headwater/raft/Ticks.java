@@ -38,6 +38,9 @@ final class Ticks {
   /** A follower that is silent for this long no longer supports its leader's quorum. */
   static final int FOLLOWER_TIMEOUT = 40;
 
+  /** After this time without a commit, a leader also sends its entries to exhausted disks. */
+  static final int COMMIT_STALL_TIMEOUT = 20;
+
   /** After this, a handover accepts any follower instead of the requested one. */
   static final int HANDOVER_TARGET_TIMEOUT = 10;
 

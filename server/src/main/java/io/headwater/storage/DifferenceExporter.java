@@ -57,6 +57,7 @@ final class DifferenceExporter implements DatabaseExporter {
   /** Where the current table or, before {@link #keysSent}, the METADATA family continues. */
   private byte @Nullable [] nextRowKey;
 
+  private boolean differencesPreferred;
   private boolean keysSent;
   private boolean finished;
   private long chunkCount;
@@ -84,6 +85,11 @@ final class DifferenceExporter implements DatabaseExporter {
   }
 
   @Override
+  public void preferDifferences() {
+    differencesPreferred = true;
+  }
+
+  @Override
   public byte @Nullable [] readChunk() {
     spaceCheck.run();
     Engine.Snapshot view = rows;
@@ -94,7 +100,7 @@ final class DifferenceExporter implements DatabaseExporter {
       return null;
     }
     ByteWriter chunk;
-    if (chunkCount == 0 && isMostlyChanged(view)) {
+    if (chunkCount == 0 && !differencesPreferred && isMostlyChanged(view)) {
       closeRows();
       chunk = new ByteWriter().writeEnum(ChunkType.FILES);
     } else {

@@ -21,6 +21,9 @@ public interface Exporter extends AutoCloseable {
    */
   byte @Nullable [] readChunk();
 
+  /** Sends differences to an importer that accepts them, however much has changed. */
+  default void preferDifferences() {}
+
   /** Returns whether the next chunk holds one value of several megabytes. The first never does. */
   default boolean isNextChunkLarge() {
     return false;

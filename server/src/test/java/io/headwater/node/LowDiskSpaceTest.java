@@ -91,22 +91,80 @@ class LowDiskSpaceTest {
   }
 
   @Test
-  void fullMinorityDoesNotGrow() {
+  void fullMinorityDoesNotGrowButAppliesLaterDeletes() {
+    CoreDeployment deployment = startSiteWithExhaustedNode();
+    long keyCount = growBeyondExhaustedNode(deployment);
+
+    // The remaining 4 MB fit into a quarter of the free space.
+    for (int index = 0; index < 160; index++) {
+      deployment.deleteKey("a-1", "key" + index);
+      assertThat(countKeys(deployment, "a-2")).isLessThanOrEqualTo(keyCount);
+    }
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(countKeys(deployment, "a-2")).isEqualTo(40);
+  }
+
+  @Test
+  void fullMinorityCatchesUpOnceItHasSpace() {
+    CoreDeployment deployment = startSiteWithExhaustedNode();
+    growBeyondExhaustedNode(deployment);
+
+    deployment.hosts.get("a-2").disk.setFreeBytes(MIN_FREE_BYTES / 2);
+    deployment.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(countKeys(deployment, "a-2")).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullMinorityCommitsDeletesAfterAnotherNodeFails(boolean crashes) {
+    CoreDeployment deployment = startSiteWithExhaustedNode();
+    growBeyondExhaustedNode(deployment);
+
+    if (crashes) {
+      deployment.crashNode("a-3");
+    } else {
+      deployment.hosts.get("a-3").disk.setFull(true);
+    }
+
+    for (int index = 0; index < 100; index++) {
+      deployment.deleteKey("a-1", "key" + index);
+    }
+    assertThat(deployment.hasKey("a-1", "key0")).isFalse();
+  }
+
+  /** Returns a site with 100 keys, whose node a-2 has a sixteenth of its reserve left. */
+  private static CoreDeployment startSiteWithExhaustedNode() {
     var deployment = new CoreDeployment(1, List.of("a"), 3, 1);
     deployment.waitUntilReady();
     deployment.waitForStatus("a-1", SiteStatus::acceptingWrites);
+    IntStream.range(0, 100).forEach(index -> writeRecord(deployment, "key" + index, 100_000));
     deployment.hosts.get("a-2").disk.setFreeBytes(MIN_FREE_BYTES / 16);
     deployment.simulator.runFor(Duration.ofSeconds(5));
+    return deployment;
+  }
 
-    deployment.writeKey("a-1", "key");
-    deployment.simulator.runFor(Duration.ofSeconds(5));
+  /** Adds 100 keys, and returns the key count of a-2. The first one reveals the growth. */
+  private static long growBeyondExhaustedNode(CoreDeployment deployment) {
+    for (int index = 100; index < 200; index++) {
+      writeRecord(deployment, "key" + index, 100_000);
+      deployment.simulator.runFor(Duration.ofMillis(250));
+    }
+    long keyCount = countKeys(deployment, "a-2");
+    assertThat(keyCount).as("keys at the full node").isLessThanOrEqualTo(101);
+    return keyCount;
+  }
 
-    long keyCount =
-        deployment.getCore("a-2").findPartition(0).getReplica().getStore().getKeyCount();
-    assertStillFails(
-        624,
-        "keys at the full node",
-        () -> assertThat(keyCount).as("keys at the full node").isZero());
+  private static long countKeys(CoreDeployment deployment, String node) {
+    return deployment.getCore(node).findPartition(0).getReplica().getStore().getKeyCount();
+  }
+
+  private static void writeRecord(CoreDeployment deployment, String key, int valueBytes) {
+    byte[] value = new byte[valueBytes];
+    deployment.simulator.getRandom().nextBytes(value);
+    byte[] record = Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
+    assertThat(deployment.awaitResult(deployment.submitRecord("a-1", key, record))).isNull();
   }
 
   @Test
@@ -157,6 +215,24 @@ class LowDiskSpaceTest {
   }
 
   @Test
+  void formerSourceWithAlmostNoSpaceRejoins() {
+    var sites = new TakeoverScript("");
+    sites.cutSites("a");
+    sites.writeKeys("a", "lost=1");
+    sites.deployment.hosts.get("a-1").disk.setFreeBytes(MIN_FREE_BYTES / 20);
+    sites.promoteIsolatedSite("b");
+    sites.writeRandomValues("b", List.of("new"), 1000);
+
+    sites.deployment.network.healAll();
+    sites.runForSeconds(30);
+
+    assertStillFails(
+        723,
+        "ready",
+        () -> assertThat(sites.deployment.getCore("a-1").isReady()).as("ready").isTrue());
+  }
+
+  @Test
   void acceptsWritesThatShrinkAPagedCollection() {
     var sites = new TakeoverScript("");
     String members =
@@ -183,11 +259,8 @@ class LowDiskSpaceTest {
 
   /** Overwrites one key with random values. */
   private static void writeMegabytes(CoreDeployment deployment, int megabyteCount) {
-    byte[] value = new byte[250_000];
     for (int index = 0; index < 4 * megabyteCount; index++) {
-      deployment.simulator.getRandom().nextBytes(value);
-      byte[] record = Records.createRecord(0, Records.NO_EXPIRY, value, 0, value.length);
-      assertThat(deployment.awaitResult(deployment.submitRecord("a-1", "key", record))).isNull();
+      writeRecord(deployment, "key", 250_000);
     }
   }
 

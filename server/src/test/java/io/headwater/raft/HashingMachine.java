@@ -96,6 +96,12 @@ final class HashingMachine implements StateMachine {
   }
 
   /** The snapshot has one chunk for each byte of the hash. */
+  /** Varies at random. */
+  @Override
+  public long getStateBytes() {
+    return Math.floorMod(state.hash(), 100);
+  }
+
   @Override
   public CompletableFuture<SnapshotReader> openSnapshot() {
     openedSnapshotCount++;

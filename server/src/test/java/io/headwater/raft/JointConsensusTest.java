@@ -104,7 +104,7 @@ class JointConsensusTest {
 
   @Test
   void twoVotersAreAddedWithoutAMembershipOfFour() {
-    startSite(true);
+    startSite(/* clusterVersion= */ 2);
     var target = new Membership(List.of(0, 1, 2, 3, 4), List.of());
 
     getGroup(0).changeMembership(target);
@@ -118,8 +118,8 @@ class JointConsensusTest {
   }
 
   @Test
-  void writesNoJointMembershipUnlessEnabled() {
-    startSite(false);
+  void writesNoJointMembershipAtClusterVersionOne() {
+    startSite(/* clusterVersion= */ 1);
 
     getGroup(0).changeMembership(TARGET, true);
 
@@ -128,8 +128,8 @@ class JointConsensusTest {
         .isEqualTo(new Membership(List.of(0, 1, 2, 3), List.of()));
   }
 
-  private void startSite(boolean jointConsensusEnabled) {
-    site.jointConsensusEnabled = jointConsensusEnabled;
+  private void startSite(int clusterVersion) {
+    site.clusterVersion = clusterVersion;
     site.nodes.forEach(SimulatedNode::start);
     site.commitEntries(0, 5);
     assertThat(site.findLeader(0).nodeId).isZero();
@@ -137,7 +137,7 @@ class JointConsensusTest {
 
   /** The group stays in the joint membership, because node 0 waits for a transfer. */
   private void enterJointMembership() {
-    startSite(true);
+    startSite(/* clusterVersion= */ 2);
     getGroup(0).changeMembership(TARGET, true);
     site.simulator.runFor(LONG_WAIT);
     assertThat(getGroup(3).getStatus().membership().joint())

@@ -62,7 +62,7 @@ final class RandomFaultRun {
         new SimulatedSite(
             seed, config, changesMembership ? 5 : nodeCount, voterCount, 1 + setup.nextInt(3));
     site.maxRetainedBytes = List.of(0, 8192, 1 << 20).get(Math.floorMod(seed, 3));
-    site.jointConsensusEnabled = seed >= FIRST_JOINT_SEED;
+    site.clusterVersion = seed >= FIRST_JOINT_SEED ? 2 : 1;
     simulator = site.simulator;
     random = simulator.getRandom();
     List<Runnable> allFaults =
@@ -101,8 +101,9 @@ final class RandomFaultRun {
     allFaults.stream().filter(_ -> setup.nextInt(3) > 0).forEach(faults::add);
     faults.add(() -> stopCleanly(pickNode()));
     faults.add(changesMembership ? this::changeMembership : this::transferLeadership);
-    if (site.jointConsensusEnabled) {
+    if (seed >= FIRST_JOINT_SEED) {
       faults.addAll(Collections.nCopies(faults.size() / 2, this::interruptMembershipChange));
+      faults.add(this::exhaustDisk);
     }
   }
 
@@ -281,6 +282,12 @@ final class RandomFaultRun {
     SimulatedDisk disk = pickNode().data.disk();
     disk.setFull(true);
     undoLater(() -> disk.setFull(false));
+  }
+
+  private void exhaustDisk() {
+    SimulatedDisk disk = pickNode().data.disk();
+    disk.setFreeBytes(0);
+    undoLater(() -> disk.setFreeBytes(1L << 40));
   }
 
   private void transferLeadership() {

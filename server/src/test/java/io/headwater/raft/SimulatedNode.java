@@ -83,9 +83,7 @@ final class SimulatedNode {
             site.simulator.splitRandom());
     hostCreationHook.run();
     host.setMaxRetainedBytes(site.maxRetainedBytes);
-    if (site.jointConsensusEnabled) {
-      host.enableJointConsensus();
-    }
+    host.setClusterVersion(site.clusterVersion);
     groups.clear();
     machines.clear();
     for (int groupId = 0; groupId < site.checkers.size(); groupId++) {

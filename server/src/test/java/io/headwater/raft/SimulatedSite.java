@@ -36,7 +36,7 @@ final class SimulatedSite {
   final List<SimulatedNode> nodes = new ArrayList<>();
   double lossProbability;
   long maxRetainedBytes;
-  boolean jointConsensusEnabled;
+  int clusterVersion = 1;
   MessageFilter messageFilter = (_, _, _) -> true;
 
   /** Creates stopped nodes, of which the first {@code voterCount} are the initial voters. */

@@ -172,7 +172,8 @@ class NodeFailureTest {
   void followerWithAFullDiskDelaysNoWriteAndCatchesUpAfterARestart() throws Exception {
     Path mountPoint = mountFileSystem("site-a-3");
     try {
-      deployment.start(1, 3, "--set=storage.min_free_bytes=16MiB");
+      // With a reserve, the leaders would stop their entries before the follower's log blocks.
+      deployment.start(1, 3, "--set=storage.min_free_bytes=1B");
       var data = new ExpectedData(deployment.getClient(SOURCE));
       data.writeKeys(KEYS, VALUE_BYTES);
       LocalNode node = deployment.getLocalDeployment().getNode("site-a-3");

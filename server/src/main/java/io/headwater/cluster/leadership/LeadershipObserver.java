@@ -50,8 +50,8 @@ public final class LeadershipObserver implements Consensus {
   }
 
   @Override
-  public void enableJointConsensus() {
-    delegate.enableJointConsensus();
+  public void setClusterVersion(int clusterVersion) {
+    delegate.setClusterVersion(clusterVersion);
   }
 
   @Override
@@ -77,6 +77,11 @@ public final class LeadershipObserver implements Consensus {
     @Override
     public int applyEntries(List<Entry> entries) {
       return machine.applyEntries(entries);
+    }
+
+    @Override
+    public long getStateBytes() {
+      return machine.getStateBytes();
     }
 
     @Override

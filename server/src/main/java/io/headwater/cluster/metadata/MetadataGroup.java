@@ -14,7 +14,6 @@ import io.headwater.replication.ReplicationControl.NotLeaderException;
 import io.headwater.replication.state.SiteDirective;
 import io.headwater.runtime.Scheduler;
 import io.headwater.storage.PartitionStore;
-import io.headwater.transport.ClusterVersionRange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +72,7 @@ public final class MetadataGroup {
     requireSamePartitionCount(document);
     if (stored != null) {
       encodedDocument = Json.encodeValue(stored);
-      enableRaftFormats(stored);
+      consensus.setClusterVersion(stored.clusterVersion());
     }
   }
 
@@ -187,19 +186,13 @@ public final class MetadataGroup {
           "epoch={} source={}", Epochs.formatEpoch(candidate.epoch()), candidate.sourceSite());
     }
     logMemberChanges(candidate);
-    enableRaftFormats(candidate);
+    consensus.setClusterVersion(candidate.clusterVersion());
     document = candidate;
     encodedDocument = Json.encodeValue(candidate);
     changeListener.run();
     directive = candidate.toDirective();
     if (!hasJoined()) {
       startGroup();
-    }
-  }
-
-  private void enableRaftFormats(SiteMetadata committed) {
-    if (committed.clusterVersion() >= ClusterVersionRange.RELEASE_0_5) {
-      consensus.enableJointConsensus();
     }
   }
 

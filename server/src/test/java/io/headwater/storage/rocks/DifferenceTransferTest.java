@@ -10,6 +10,7 @@ import io.headwater.record.LeafRange;
 import io.headwater.record.Records;
 import io.headwater.record.Version;
 import io.headwater.storage.DamagedDataException;
+import io.headwater.storage.Export;
 import io.headwater.storage.Exporter;
 import io.headwater.storage.KeyWrite;
 import io.headwater.storage.PartitionStore;
@@ -93,6 +94,19 @@ class DifferenceTransferTest extends StorePairFixture {
     }
 
     assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
+  }
+
+  @Test
+  void sendsDifferencesOfMostRecordsIfTheyArePreferred() {
+    for (int index = 0; index < KEY_COUNT / 2; index++) {
+      writeSource(index, createRecord(sequence, PAYLOAD_BYTES));
+    }
+    Export export = source.openExport().join();
+
+    export.exporter().preferDifferences();
+
+    assertThat(TestStores.readChunks(export, target.beginUpdate()).stream().mapToInt(chunk -> chunk.length).sum())
+        .isLessThan(TOTAL_BYTES * 2 / 3);
   }
 
   @Test
