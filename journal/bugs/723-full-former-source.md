@@ -6,3 +6,5 @@
 - **Fix.** A sink stops at half of that reserve, and at a sixteenth while it rejoins or lists lost writes. No limit at all would let it fill its disk, because `apply` also needs a running stream, possibly weeks later.
 - **Test.** `LowDiskSpaceTest.fullFormerSourceRejoinsAndAppliesItsLostWrites`
 - **Cost.** A full sink has half as much space for its compactions. A former source whose successor has outgrown its whole reserve needs more space before it rejoins.
+- **What remains.** Below that sixteenth, it rejoins only a source that is no larger. A limit of its size plus a share of its free space was considered, but each new session would take another share, down to a disk on which its log blocks.
+  The expected failure is `LowDiskSpaceTest.formerSourceWithAlmostNoSpaceRejoins`.

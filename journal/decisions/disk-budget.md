@@ -39,5 +39,5 @@ A low estimate only shortens the margin, since the spare space is measured. The 
 
 ## Limits
 
-- A full minority still takes entries until it has no byte left. Refusing them would keep its reserve, but it could then not reach the later deletes either.
+- A [full minority](../bugs/624-leader-fills-followers.md#a-full-minority) keeps a quarter of its reserve, but follows later deletes only once the partition fits into that.
 - RocksDB's own compactions of the state family reserve nothing. They are small, and use the last quarter of the free space.

@@ -156,7 +156,8 @@ final class Follower implements Role {
   private void sendResponse(int attempt, boolean accepted, LogPosition position) {
     long maxStateBytes = replica.machine.pollStateBytesAtExhaustion();
     if (maxStateBytes != StateMachine.UNKNOWN_BYTES) {
-      replica.sendMessage(leaderNodeId, new DiskExhausted(maxStateBytes, replica.context.freeBytes));
+      replica.sendMessage(
+          leaderNodeId, new DiskExhausted(maxStateBytes, replica.context.freeBytes));
     }
     replica.sendMessage(
         leaderNodeId,

@@ -278,7 +278,9 @@ final class FollowerProgress {
   }
 
   boolean needsSnapshot() {
-    return hasRespondedRecently() && countsTowardQuorum() && (isWithheld() ? growthLimit.permitsSnapshot() : !stateValid || isBehindLog());
+    return hasRespondedRecently()
+        && countsTowardQuorum()
+        && (isWithheld() ? growthLimit.permitsSnapshot() : !stateValid || isBehindLog());
   }
 
   private boolean hasRespondedRecently() {

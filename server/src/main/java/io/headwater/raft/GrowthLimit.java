@@ -4,8 +4,9 @@ import io.headwater.raft.Message.DiskExhausted;
 
 /**
  * Keeps a follower with an exhausted disk from growing, while its group can do without it. It gets
- * entries only while the state is no larger than its own was then. A backlog may grow the state before it
- * shrinks it, so a snapshot replaces that once it fits (journal/bugs/624-leader-fills-followers.md).
+ * entries only while the state is no larger than its own was then. A backlog may grow the state
+ * before it shrinks it, so a snapshot replaces that once it fits
+ * (journal/bugs/624-leader-fills-followers.md).
  */
 final class GrowthLimit {
   /** The margin keeps a state whose size fluctuates from being transferred again and again. */

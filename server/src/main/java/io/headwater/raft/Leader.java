@@ -478,7 +478,12 @@ final class Leader implements Role {
         && receiver != null
         && receiver.needsSnapshot()
         && replica.context.outgoingSnapshots.tryAcquirePermit(nodeId)) {
-      snapshotSender = new SnapshotSender(replica, nodeId, receiver.isBehindLog() || receiver.isWithheld(), receiver.isWithheld());
+      snapshotSender =
+          new SnapshotSender(
+              replica,
+              nodeId,
+              receiver.isBehindLog() || receiver.isWithheld(),
+              receiver.isWithheld());
       snapshotSender.start();
     }
   }

@@ -106,7 +106,11 @@ final class MessageCodec {
         writer.writeByte(TOKEN_RESPONSE).writeVarint(response.recoveryId());
         writePosition(writer.writeBoolean(response.valid()), response.lastPosition());
       }
-      case DiskExhausted report -> writer.writeByte(DISK_EXHAUSTED).writeVarint(report.maxStateBytes()).writeVarint(report.freeBytes());
+      case DiskExhausted report ->
+          writer
+              .writeByte(DISK_EXHAUSTED)
+              .writeVarint(report.maxStateBytes())
+              .writeVarint(report.freeBytes());
       case Commit commit -> writer.writeByte(COMMIT).writeVarint(commit.commitIndex());
       case TimeoutNow timeout ->
           writer

@@ -57,7 +57,8 @@ final class SnapshotSender {
 
   private boolean closed;
 
-  SnapshotSender(GroupReplica replica, int followerNodeId, boolean behindLog, boolean diskExhausted) {
+  SnapshotSender(
+      GroupReplica replica, int followerNodeId, boolean behindLog, boolean diskExhausted) {
     this.replica = replica;
     this.context = replica.context;
     this.followerNodeId = followerNodeId;

@@ -95,13 +95,13 @@ final class HashingMachine implements StateMachine {
         });
   }
 
-  /** The snapshot has one chunk for each byte of the hash. */
   /** Varies at random. */
   @Override
   public long getStateBytes() {
-    return Math.floorMod(state.hash(), 100);
+    return Math.floorMod(state.hash(), 100L);
   }
 
+  /** The snapshot has one chunk for each byte of the hash. */
   @Override
   public CompletableFuture<SnapshotReader> openSnapshot() {
     openedSnapshotCount++;

@@ -105,7 +105,10 @@ class DifferenceTransferTest extends StorePairFixture {
 
     export.exporter().preferDifferences();
 
-    assertThat(TestStores.readChunks(export, target.beginUpdate()).stream().mapToInt(chunk -> chunk.length).sum())
+    assertThat(
+            TestStores.readChunks(export, target.beginUpdate()).stream()
+                .mapToInt(chunk -> chunk.length)
+                .sum())
         .isLessThan(TOTAL_BYTES * 2 / 3);
   }
 
