@@ -173,8 +173,10 @@ final class LostWritesCommand {
     @Override
     public Integer call() throws IOException {
       PrintWriter errors = spec.commandLine().getErr();
+      ObjectNode options = createSelection().put("yes", confirmed).put("overwrite", overwrite);
       if (overwrite) {
         JsonNode preview = requestPreview();
+        options.set("overwrite_limit", preview.required("overwrite_limit"));
         errors.print(formatPreview(preview) + formatPreUpgradeWarning(preview));
       } else if (epoch != null || !keys.isEmpty()) {
         errors.print(requestPreUpgradeWarning());
@@ -183,7 +185,7 @@ final class LostWritesCommand {
       JsonNode result =
           runOperation(
               "/v1/lost-writes/apply",
-              createSelection().put("yes", confirmed).put("overwrite", overwrite));
+options);
       printResult(result, ApplyWrites::formatResult);
       long preUpgradeCount = result.path("pre_upgrade_count").asLong();
       if (preUpgradeCount > 0) {

@@ -260,13 +260,13 @@ final class AdminApi {
     addOperation(
         "/v1/lost-writes/preview",
         List.of("epoch", "keys"),
-        options -> operations.previewOverwrite(options.getWriteSelection()));
+        options -> operations.createPreview(options.getWriteSelection()));
     addOperation(
         "/v1/lost-writes/apply",
-        List.of("yes", "overwrite", "epoch", "keys"),
+        List.of("yes", "overwrite", "overwrite_limit", "epoch", "keys"),
         options -> {
           options.requireConfirmation("applying lost writes changes keys at the current source");
-          return operations.applyWrites(options.getWriteSelection(), options.getFlag("overwrite"));
+          return operations.applyWrites(options.getWriteSelection(), options.getFlag("overwrite"), options.findString("overwrite_limit"));
         });
     addOperation(
         "/v1/lost-writes/discard",

@@ -208,7 +208,13 @@ final class LostWriteRequests {
         });
   }
 
-  SinkMessage.OverwriteLimit readOverwriteLimit() {
+  /** A limit from before the rejoin would keep every changed key. */
+  void awaitOverwriteLimit(CompletableFuture<SinkMessage.OverwriteLimit> result) {
+    requireCompleteList(WriteSelection.DEFAULT);
+    result.complete(readOverwriteLimit());
+  }
+
+  private SinkMessage.OverwriteLimit readOverwriteLimit() {
     return new SinkMessage.OverwriteLimit(
         context.getAppliedState().position(),
         isSource() ? context.readSourceTime() : context.state().sink.lastMarkTime);

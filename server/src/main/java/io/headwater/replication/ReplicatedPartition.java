@@ -215,7 +215,7 @@ public final class ReplicatedPartition implements ReplicationControl {
   @Override
   public CompletableFuture<OverwriteLimit> readOverwriteLimit() {
     return submitRequest(
-        (leading, result) -> result.complete(leading.getLostWrites().readOverwriteLimit()));
+        (leading, result) -> leading.getLostWrites().awaitOverwriteLimit(result));
   }
 
   @Override

@@ -53,6 +53,26 @@ class CancelledApplyTest {
   }
 
   @Test
+  void overwriteKeepsAWriteThatFollowsItsPreview() {
+    sites.cutSites("a");
+    sites.writeKeys("a", "key=lost");
+    sites.writeKeys("a", "other=lost");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "other=earlier");
+    sites.healLinks("b");
+    var operations = sites.getLostWrites("a");
+    String limit = sites.deployment.awaitResult(operations.createPreview(WriteSelection.DEFAULT)).overwriteLimit();
+    sites.writeKeys("b", "key=later");
+    sites.runForSeconds(1);
+
+    assertThatThrownBy(() -> sites.deployment.awaitResult(operations.applyWrites(WriteSelection.DEFAULT, true, limit.substring(0, 8))))
+        .hasMessageContaining("overwrite_limit is not that of a preview");
+    assertThat(sites.deployment.awaitResult(operations.applyWrites(WriteSelection.DEFAULT, true, limit)))
+        .isEqualTo(new ApplyResult(1, 1, 0, 0));
+    assertThat(sites.readKeys("b", "key", "other")).containsExactly("later", "lost");
+  }
+
+  @Test
   void discardIsRefusedUntilTheSentPageIsAnswered() {
     cancelApply(20);
 

@@ -1,5 +1,12 @@
 package io.headwater.cluster.operations;
 
+import io.headwater.replication.protocol.SourceTime;
+import io.headwater.record.Version;
+import io.headwater.binary.MalformedDataException;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.ByteReader;
+import java.util.Base64;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.EpochRecord;
@@ -39,6 +46,9 @@ public final class LostWriteOperations {
    * @param nextCursor null after the last page, which is the only empty one
    */
   public record Page(List<UnresolvedWrite> writes, @Nullable String nextCursor) {}
+
+  /** {@code overwriteLimit} makes an overwrite keep every write that follows this preview's start. */
+  public record Preview(@JsonUnwrapped OverwritePreview preview, String overwriteLimit) {}
 
   record ListRequest(UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {}
 
@@ -177,11 +187,16 @@ public final class LostWriteOperations {
 
   /** See {@link ReplicationControl#applyLostWrites}. */
   public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite) {
+    return applyWrites(selection, overwrite, /* overwriteLimit= */ null);
+  }
+
+  /** {@code overwriteLimit} is that of a {@link Preview}, or null if the command starts now. */
+  public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite, @Nullable String overwriteLimit) {
     return sumOverPartitions(
         APPLY,
         selection,
         (commandId, scope) ->
-            readOverwriteLimits(overwrite)
+            selectOverwriteLimits(overwrite, overwriteLimit)
                 .thenCompose(
                     limits ->
                         prepareApply(selection, overwrite)
@@ -199,12 +214,45 @@ public final class LostWriteOperations {
    * Every later step can take seconds, and a new leader repeats its request, so the limits are read
    * first and once.
    */
-  private CompletableFuture<@Nullable List<OverwriteLimit>> readOverwriteLimits(boolean overwrite) {
-    return overwrite
-        ? calls
-            .awaitLeaders(READ_OVERWRITE_LIMIT, true, getPartitions())
-            .thenApply(LostWriteOperations::requireUpgraded)
-        : CompletableFuture.completedFuture(null);
+  private CompletableFuture<@Nullable List<OverwriteLimit>> selectOverwriteLimits(boolean overwrite, @Nullable String encoded) {
+    if (!overwrite) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // A leader of release 0.4.0 would ignore the limits, so every leader is asked in any case.
+    return readOverwriteLimits().thenApply(current -> encoded == null ? current : decodeLimits(encoded));
+  }
+
+  private CompletableFuture<List<OverwriteLimit>> readOverwriteLimits() {
+    return calls
+        .awaitLeaders(READ_OVERWRITE_LIMIT, true, getPartitions())
+        .thenApply(LostWriteOperations::requireUpgraded);
+  }
+
+  private static String encodeLimits(List<OverwriteLimit> limits) {
+    var writer = new ByteWriter();
+    writer.writeList(
+        limits,
+        (limit, output) -> {
+          limit.position().writeTo(output);
+          limit.time().writeTo(output);
+        });
+    return Base64.getEncoder().encodeToString(writer.toByteArray());
+  }
+
+  private List<OverwriteLimit> decodeLimits(String encoded) {
+    List<OverwriteLimit> limits;
+    try {
+      limits =
+          new ByteReader(Base64.getDecoder().decode(encoded))
+              .readList(input -> new OverwriteLimit(Version.readFrom(input), SourceTime.readFrom(input)));
+    } catch (IllegalArgumentException | MalformedDataException _) {
+      limits = List.of();
+    }
+    if (limits.size() != getPartitions().size()) {
+      throw new OperationException(
+          OperationException.Kind.INVALID_REQUEST, "overwrite_limit is not that of a preview of this site");
+    }
+    return limits;
   }
 
   private CompletableFuture<WriteSelection> prepareApply(
@@ -223,6 +271,15 @@ public final class LostWriteOperations {
         .filter(EpochRecord::legacy)
         .mapToLong(EpochRecord::epoch)
         .reduce(Epochs.NONE, Math::max);
+  }
+
+  /** Reads the limit first, because the scan of {@link #previewOverwrite} can take seconds. */
+  public CompletableFuture<Preview> createPreview(WriteSelection selection) {
+    return context.runOperation(
+        () ->
+            readOverwriteLimits()
+                .thenCompose(
+                    limits -> previewOverwrite(selection).thenApply(preview -> new Preview(preview, encodeLimits(limits)))));
   }
 
   /** See {@link ReplicationControl#previewOverwrite}. */

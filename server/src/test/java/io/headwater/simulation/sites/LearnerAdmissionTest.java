@@ -404,10 +404,13 @@ final class LearnerAdmissionTest {
     // For up to 12 s the link takes the new latency for congestion, and pauses the whole site.
     sites.runForSeconds(15);
     var promotion = deployment.operator.forcePromotion(sites.siteB, 1);
-    sites.waitUntilEpochEntered(sites.siteB, 2);
+    // Like the promotion, the removal first asks the other site, which takes a round trip.
     sites.runForSeconds(0.15);
+    var removal = deployment.operator.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.waitUntilEpochEntered(sites.siteB, 2);
+    assertThat(sites.siteA.document.membership().isMember(sites.siteB.name)).isTrue();
     // The candidate waits for the answer of site-a, and meanwhile hears of its own removal.
-    sites.removeSink(sites.siteA, sites.siteB, /* force= */ true);
+    sites.requireResult(removal);
     sites.requireResult(promotion);
     sites.deliverAllMessages();
     sites.isolateSite(sites.siteA);
