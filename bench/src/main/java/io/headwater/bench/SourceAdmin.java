@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The admin API of the source, through whichever of its nodes answers. Thread-safe. */
 final class SourceAdmin {
+  /** An unknown lag is recorded as this, which exceeds every bound and fits the plot. */
+  private static final double MAX_LAG_SECONDS = 1e9;
+
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FULLSYNC_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PAUSE_TIMEOUT = Duration.ofMinutes(1);
@@ -60,7 +63,7 @@ final class SourceAdmin {
                 request,
                 sink.path("name").asText(),
                 sink.path("state").asText(),
-                sink.path("lag_seconds").asDouble(),
+                Math.min(sink.path("lag_seconds").asDouble(), MAX_LAG_SECONDS),
                 sink.path("pending_writes").asLong(),
                 sink.path("queue_overflow_count").asLong()));
       }

@@ -98,7 +98,7 @@ final class StatusHistory {
   }
 
   private static void addLag(Sample sample, String sink, SiteStatus.@Nullable Progress progress) {
-    if (progress != null && progress.completeThrough().isAfter(Instant.EPOCH)) {
+    if (progress != null && progress.lagKnown()) {
       sample.lagSeconds().put(sink, progress.lagSeconds());
     }
   }

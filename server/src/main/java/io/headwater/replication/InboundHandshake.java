@@ -99,7 +99,20 @@ final class InboundHandshake {
         scope.getHeapShareBytes(),
         isDiskFull()
             ? context.getStore().summarizeLeaves(LeafRange.ALL).recordBytes()
-            : SinkMessage.Hello.NO_LIMIT);
+            : SinkMessage.Hello.NO_LIMIT,
+        measureLagMillis(sourceHistory));
+  }
+
+  /** A time from the marks of another epoch says nothing about the writes of this source. */
+  private long measureLagMillis(History sourceHistory) {
+    Watermark completeThrough = role.getCompleteThrough();
+    return !reset
+            && !state.learner
+            && completeThrough.wallMillis() != 0
+            && state.sink.sourceTime.epoch() == sourceHistory.getLastEpoch()
+            && context.getDirective().clusterVersion() >= ClusterVersionRange.RELEASE_0_5
+        ? completeThrough.getAgeMillis(context.getClock())
+        : SinkMessage.Hello.UNKNOWN_LAG;
   }
 
   /** Returns whether the source needs a new {@code Hello} to stop or to start its stream. */

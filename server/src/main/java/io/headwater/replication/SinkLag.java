@@ -23,6 +23,7 @@ final class SinkLag {
   private final SinkRecord record;
   private final Deque<TimeMark> marks = new ArrayDeque<>();
   private Watermark completeThrough;
+  private long openNanos;
 
   SinkLag(LeaderContext context, SinkRecord record) {
     this.context = context;
@@ -56,6 +57,25 @@ final class SinkLag {
         && marks.element().position.compareTo(ack.completePosition()) < (hasGap ? 0 : 1)) {
       completeThrough = marks.remove().time;
       record.completeThroughMillis = completeThrough.getEarliestWallMillis(context.getClock());
+    }
+  }
+
+  /** Call this before a session sends its {@code Open}. */
+  void recordOpen() {
+    openNanos = context.getNanoTime();
+  }
+
+  /**
+   * Replaces an unknown time, as after a reboot of this site, by the sink's own. The sink has
+   * measured its lag after the {@code Open}, so the result is not too late. It is not stored.
+   */
+  void adoptSinkLag(SinkMessage.Hello hello) {
+    if (completeThrough.wallMillis() == 0
+        && hello.lagMillis() < context.getClock().getWallTimeMillis()
+        && hello.coverage().getCompletePosition(hello.position()).epoch() == context.state().epoch) {
+      completeThrough =
+          Watermark.convertNanoTime(
+              openNanos - TimeUnit.MILLISECONDS.toNanos(hello.lagMillis()), context.getClock());
     }
   }
 

@@ -188,6 +188,7 @@ final class SinkTracker {
         && findSession() == null
         && context.getNanoTime() - nextOpenNanos >= 0) {
       // A sink that has begun the reset ignores it, but one that was emptied since needs it again.
+      lag.recordOpen();
       contact = new InSession(new OutboundSession(context, this, site.resetId()));
     }
     switch (contact) {
@@ -394,6 +395,7 @@ final class SinkTracker {
     }
     answer = new Accepted();
     if (known) {
+      lag.adoptSinkLag(hello);
       context.state().source.completeAddition(name);
     } else {
       History.Branch first = context.state().history.findFirstBranch(hello.position().epoch());

@@ -77,6 +77,8 @@ public record SiteStatus(
   /**
    * How current a sink is, by its worst partition.
    *
+   * @param lagKnown false if {@code completeThrough} is unknown
+   * @param lagSeconds {@link #UNKNOWN_LAG_SECONDS} unless {@code lagKnown}
    * @param completeThrough the start of 1970 if it is unknown for some partition
    * @param laggingPartitions the partitions whose lag exceeds 2 s
    * @param fullsyncProgress the share of the key space that has no gap or whose repairs have been
@@ -86,13 +88,17 @@ public record SiteStatus(
   public record Progress(
       State state,
       String cause,
+      boolean lagKnown,
       double lagSeconds,
       Instant completeThrough,
       int slowestPartition,
       List<Integer> laggingPartitions,
       double fullsyncProgress,
       @Nullable Double replayProgress,
-      @JsonUnwrapped Diagnosis diagnosis) {}
+      @JsonUnwrapped Diagnosis diagnosis) {
+    /** JSON has no infinity, and jq and JavaScript take null for less than any threshold. */
+    public static final double UNKNOWN_LAG_SECONDS = Double.MAX_VALUE;
+  }
 
   /**
    * The main reason for a lag above 2 s. {@link LagReports} sends the ordinal, so new ones go last.

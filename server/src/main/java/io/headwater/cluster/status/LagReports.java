@@ -80,7 +80,8 @@ public final class LagReports {
       return new Progress(
           lagCause == LagCause.PAUSED ? State.PAUSED : own.state(),
           newCause,
-          own.lagSeconds(),
+          own.lagKnown(),
+own.lagSeconds(),
           own.completeThrough(),
           own.slowestPartition(),
           own.laggingPartitions(),

@@ -375,11 +375,13 @@ public final class StatusAggregator {
                 1 - repairedSum / partitionCount, replayWriteCount, replayLags),
             links.summarizeLinks());
     String refusal = state == State.DISCONNECTED ? links.describeRefusal() : null;
+    boolean lagKnown = completeThroughMillis != 0;
     var measured =
         new SiteStatus.Progress(
             state,
             refusal == null ? cause : refusal,
-            lagMillis / 1000.0,
+lagKnown,
+ lagKnown ? lagMillis / 1000.0 : SiteStatus.Progress.UNKNOWN_LAG_SECONDS,
             Instant.ofEpochMilli(completeThroughMillis),
             slowestPartition,
             laggingPartitions,

@@ -70,7 +70,9 @@ public sealed interface SinkMessage extends Message {
    *     its fullsync requests
    * @param maxRecordBytes if the sink's disk is full, the size of its records. The source then
    *     sends only its current state, and only while that is no larger. It is omitted if it is
-   *     {@link #NO_LIMIT}, as before {@code cluster_version} 2.
+   *     {@link #NO_LIMIT} and last, as before {@code cluster_version} 2.
+   * @param lagMillis the sink's own lag in the epoch of the {@code Open}. It is omitted if it is
+   *     {@link #UNKNOWN_LAG}, as before {@code cluster_version} 2.
    */
   record Hello(
       long nonce,
@@ -80,9 +82,11 @@ public sealed interface SinkMessage extends Message {
       List<SourcePeriod> periods,
       int deflaterFingerprint,
       long heapShareBytes,
-      long maxRecordBytes)
+      long maxRecordBytes,
+      long lagMillis)
       implements SinkMessage {
     public static final long NO_LIMIT = Long.MAX_VALUE;
+    public static final long UNKNOWN_LAG = Long.MAX_VALUE;
 
     static Hello readFrom(ByteReader reader) {
       return new Hello(
@@ -93,7 +97,8 @@ public sealed interface SinkMessage extends Message {
           reader.readList(SourcePeriod::readFrom),
           reader.readInt(),
           reader.readVarint(),
-          reader.getRemaining() > 0 ? reader.readVarint() : NO_LIMIT);
+          reader.getRemaining() > 0 ? reader.readVarint() : NO_LIMIT,
+ reader.getRemaining() > 0 ? reader.readVarint() : UNKNOWN_LAG);
     }
 
     public boolean isDiskFull() {
@@ -118,8 +123,11 @@ public sealed interface SinkMessage extends Message {
       coverage.writeTo(writer);
       writer.writeLong(runId).writeList(periods, SourcePeriod::writeTo);
       writer.writeInt(deflaterFingerprint).writeVarint(heapShareBytes);
-      if (isDiskFull()) {
+      if (isDiskFull() || lagMillis != UNKNOWN_LAG) {
         writer.writeVarint(maxRecordBytes);
+      }
+      if (lagMillis != UNKNOWN_LAG) {
+        writer.writeVarint(lagMillis);
       }
     }
   }

@@ -31,6 +31,7 @@ class LagReportsTest {
     return new Progress(
         state,
         "",
+        /* lagKnown= */ true,
         15,
         Instant.EPOCH,
         0,

@@ -71,7 +71,8 @@ class StatusAggregatorTest {
     JsonNode sink = aggregateSink(createSample(100, 0, true, 1));
 
     assertThat(sink.path("state").asText()).isEqualTo("disconnected");
-    assertThat(sink.path("lag_seconds").doubleValue()).isEqualTo(NOW_MILLIS / 1000.0);
+    assertThat(sink.required("lag_known").booleanValue()).isFalse();
+    assertThat(sink.path("lag_seconds").doubleValue()).isEqualTo(Double.MAX_VALUE);
     assertThat(sink.path("complete_through").asText()).isEqualTo("1970-01-01T00:00:00.000Z");
     assertThat(sink.has("pending_writes")).isFalse();
   }
