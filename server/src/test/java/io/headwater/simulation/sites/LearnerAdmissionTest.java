@@ -405,7 +405,7 @@ final class LearnerAdmissionTest {
     sites.runForSeconds(15);
     var promotion = deployment.operator.forcePromotion(sites.siteB, 1);
     // Like the promotion, the removal first asks the other site, which takes a round trip.
-    sites.runForSeconds(0.15);
+    sites.runForSeconds(0.35);
     var removal = deployment.operator.removeSink(sites.siteA, sites.siteB, /* force= */ true);
     sites.waitUntilEpochEntered(sites.siteB, 2);
     assertThat(sites.siteA.document.membership().isMember(sites.siteB.name)).isTrue();
