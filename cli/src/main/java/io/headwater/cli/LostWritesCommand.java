@@ -182,10 +182,7 @@ final class LostWritesCommand {
         errors.print(requestPreUpgradeWarning());
       }
       errors.flush();
-      JsonNode result =
-          runOperation(
-              "/v1/lost-writes/apply",
-options);
+      JsonNode result = runOperation("/v1/lost-writes/apply", options);
       printResult(result, ApplyWrites::formatResult);
       long preUpgradeCount = result.path("pre_upgrade_count").asLong();
       if (preUpgradeCount > 0) {

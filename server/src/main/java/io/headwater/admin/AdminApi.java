@@ -266,7 +266,10 @@ final class AdminApi {
         List.of("yes", "overwrite", "overwrite_limit", "epoch", "keys"),
         options -> {
           options.requireConfirmation("applying lost writes changes keys at the current source");
-          return operations.applyWrites(options.getWriteSelection(), options.getFlag("overwrite"), options.findString("overwrite_limit"));
+          return operations.applyWrites(
+              options.getWriteSelection(),
+              options.getFlag("overwrite"),
+              options.findString("overwrite_limit"));
         });
     addOperation(
         "/v1/lost-writes/discard",

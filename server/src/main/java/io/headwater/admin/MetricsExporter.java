@@ -193,7 +193,10 @@ final class MetricsExporter {
 
   private static void addProgress(Samples samples, Labels labels, SiteStatus.Progress progress) {
     samples.addGauge(
-        "sink_lag_seconds", "Lag of the worst partition; +Inf if it is unknown", labels, progress.lagKnown() ? progress.lagSeconds() : Double.POSITIVE_INFINITY);
+        "sink_lag_seconds",
+        "Lag of the worst partition; +Inf if it is unknown",
+        labels,
+        progress.lagKnown() ? progress.lagSeconds() : Double.POSITIVE_INFINITY);
     samples.addGauge(
         "sink_fullsync_progress_ratio",
         "Share of the key space without a gap",

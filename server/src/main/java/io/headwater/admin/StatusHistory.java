@@ -3,7 +3,6 @@ package io.headwater.admin;
 import io.headwater.cluster.model.SiteStatus;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -214,8 +214,7 @@ public final class ReplicatedPartition implements ReplicationControl {
 
   @Override
   public CompletableFuture<OverwriteLimit> readOverwriteLimit() {
-    return submitRequest(
-        (leading, result) -> leading.getLostWrites().awaitOverwriteLimit(result));
+    return submitRequest((leading, result) -> leading.getLostWrites().awaitOverwriteLimit(result));
   }
 
   @Override

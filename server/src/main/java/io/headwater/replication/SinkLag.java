@@ -72,7 +72,8 @@ final class SinkLag {
   void adoptSinkLag(SinkMessage.Hello hello) {
     if (completeThrough.wallMillis() == 0
         && hello.lagMillis() < context.getClock().getWallTimeMillis()
-        && hello.coverage().getCompletePosition(hello.position()).epoch() == context.state().epoch) {
+        && hello.coverage().getCompletePosition(hello.position()).epoch()
+            == context.state().epoch) {
       completeThrough =
           Watermark.convertNanoTime(
               openNanos - TimeUnit.MILLISECONDS.toNanos(hello.lagMillis()), context.getClock());

@@ -61,13 +61,22 @@ class CancelledApplyTest {
     sites.writeKeys("b", "other=earlier");
     sites.healLinks("b");
     var operations = sites.getLostWrites("a");
-    String limit = sites.deployment.awaitResult(operations.createPreview(WriteSelection.DEFAULT)).overwriteLimit();
+    String limit =
+        sites
+            .deployment
+            .awaitResult(operations.createPreview(WriteSelection.DEFAULT))
+            .overwriteLimit();
     sites.writeKeys("b", "key=later");
     sites.runForSeconds(1);
 
-    assertThatThrownBy(() -> sites.deployment.awaitResult(operations.applyWrites(WriteSelection.DEFAULT, true, limit.substring(0, 8))))
+    assertThatThrownBy(
+            () ->
+                sites.deployment.awaitResult(
+                    operations.applyWrites(WriteSelection.DEFAULT, true, limit.substring(0, 8))))
         .hasMessageContaining("overwrite_limit is not that of a preview");
-    assertThat(sites.deployment.awaitResult(operations.applyWrites(WriteSelection.DEFAULT, true, limit)))
+    assertThat(
+            sites.deployment.awaitResult(
+                operations.applyWrites(WriteSelection.DEFAULT, true, limit)))
         .isEqualTo(new ApplyResult(1, 1, 0, 0));
     assertThat(sites.readKeys("b", "key", "other")).containsExactly("later", "lost");
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.model.SiteStatus;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,15 +35,18 @@ final class RebootedSourceLagTest {
 
     // The first acknowledgement of a mark follows the sink's answer by a round trip.
     for (String node : NODES) {
-      for (String sinkNode : List.of("b-1", "b-2", "b-3")) {
+      for (String sinkNode : List.of("b-1", "b-2", "b-3", "c-1", "c-2", "c-3")) {
         deployment.network.setLatency(node, sinkNode, Duration.ofMillis(400), Duration.ZERO);
       }
     }
     deployment.network.healAll();
-    status = deployment.waitForStatus("a-1", current -> current.sinks().getFirst().progress().lagKnown());
+    status =
+        deployment.waitForStatus(
+            "a-1", current -> current.sinks().getFirst().progress().lagKnown());
 
     double outageSeconds = (deployment.simulator.getNanoTime() - cutNanos) / 1e9;
-    assertThat(status.sinks().getFirst().progress().lagSeconds()).isBetween(outageSeconds - 0.1, outageSeconds + 3);
+    assertThat(status.sinks().getFirst().progress().lagSeconds())
+        .isBetween(outageSeconds - 0.1, outageSeconds + 3);
     deployment.waitForStatus(
         "a-1",
         current -> current.sinks().stream().allMatch(sink -> sink.progress().lagSeconds() < 2));

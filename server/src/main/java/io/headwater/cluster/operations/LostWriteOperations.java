@@ -1,12 +1,9 @@
 package io.headwater.cluster.operations;
 
-import io.headwater.replication.protocol.SourceTime;
-import io.headwater.record.Version;
-import io.headwater.binary.MalformedDataException;
-import io.headwater.binary.ByteWriter;
-import io.headwater.binary.ByteReader;
-import java.util.Base64;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.headwater.binary.ByteReader;
+import io.headwater.binary.ByteWriter;
+import io.headwater.binary.MalformedDataException;
 import io.headwater.cluster.metadata.MetadataGroup;
 import io.headwater.cluster.model.ControlContext;
 import io.headwater.cluster.model.EpochRecord;
@@ -18,14 +15,17 @@ import io.headwater.cluster.rpc.CallServer;
 import io.headwater.cluster.rpc.Procedure;
 import io.headwater.cluster.sites.SiteContext;
 import io.headwater.record.Epochs;
+import io.headwater.record.Version;
 import io.headwater.replication.ReplicationControl;
 import io.headwater.replication.ReplicationControl.WritePage;
 import io.headwater.replication.lostwrites.ApplyResult;
 import io.headwater.replication.lostwrites.DiscardResult;
 import io.headwater.replication.lostwrites.OverwritePreview;
 import io.headwater.replication.protocol.SinkMessage.OverwriteLimit;
+import io.headwater.replication.protocol.SourceTime;
 import io.headwater.replication.state.UnresolvedWrite;
 import io.headwater.replication.state.WriteSelection;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,7 +47,9 @@ public final class LostWriteOperations {
    */
   public record Page(List<UnresolvedWrite> writes, @Nullable String nextCursor) {}
 
-  /** {@code overwriteLimit} makes an overwrite keep every write that follows this preview's start. */
+  /**
+   * {@code overwriteLimit} makes an overwrite keep every write that follows this preview's start.
+   */
   public record Preview(@JsonUnwrapped OverwritePreview preview, String overwriteLimit) {}
 
   record ListRequest(UnresolvedWrite.Kind kind, WriteSelection selection, byte[] cursor) {}
@@ -191,7 +193,8 @@ public final class LostWriteOperations {
   }
 
   /** {@code overwriteLimit} is that of a {@link Preview}, or null if the command starts now. */
-  public CompletableFuture<ApplyResult> applyWrites(WriteSelection selection, boolean overwrite, @Nullable String overwriteLimit) {
+  public CompletableFuture<ApplyResult> applyWrites(
+      WriteSelection selection, boolean overwrite, @Nullable String overwriteLimit) {
     return sumOverPartitions(
         APPLY,
         selection,
@@ -214,12 +217,14 @@ public final class LostWriteOperations {
    * Every later step can take seconds, and a new leader repeats its request, so the limits are read
    * first and once.
    */
-  private CompletableFuture<@Nullable List<OverwriteLimit>> selectOverwriteLimits(boolean overwrite, @Nullable String encoded) {
+  private CompletableFuture<@Nullable List<OverwriteLimit>> selectOverwriteLimits(
+      boolean overwrite, @Nullable String encoded) {
     if (!overwrite) {
       return CompletableFuture.completedFuture(null);
     }
     // A leader of release 0.4.0 would ignore the limits, so every leader is asked in any case.
-    return readOverwriteLimits().thenApply(current -> encoded == null ? current : decodeLimits(encoded));
+    return readOverwriteLimits()
+        .thenApply(current -> encoded == null ? current : decodeLimits(encoded));
   }
 
   private CompletableFuture<List<OverwriteLimit>> readOverwriteLimits() {
@@ -244,13 +249,15 @@ public final class LostWriteOperations {
     try {
       limits =
           new ByteReader(Base64.getDecoder().decode(encoded))
-              .readList(input -> new OverwriteLimit(Version.readFrom(input), SourceTime.readFrom(input)));
+              .readList(
+                  input -> new OverwriteLimit(Version.readFrom(input), SourceTime.readFrom(input)));
     } catch (IllegalArgumentException | MalformedDataException _) {
       limits = List.of();
     }
     if (limits.size() != getPartitions().size()) {
       throw new OperationException(
-          OperationException.Kind.INVALID_REQUEST, "overwrite_limit is not that of a preview of this site");
+          OperationException.Kind.INVALID_REQUEST,
+          "overwrite_limit is not that of a preview of this site");
     }
     return limits;
   }
@@ -279,7 +286,9 @@ public final class LostWriteOperations {
         () ->
             readOverwriteLimits()
                 .thenCompose(
-                    limits -> previewOverwrite(selection).thenApply(preview -> new Preview(preview, encodeLimits(limits)))));
+                    limits ->
+                        previewOverwrite(selection)
+                            .thenApply(preview -> new Preview(preview, encodeLimits(limits)))));
   }
 
   /** See {@link ReplicationControl#previewOverwrite}. */

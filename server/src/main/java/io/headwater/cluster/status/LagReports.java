@@ -81,7 +81,7 @@ public final class LagReports {
           lagCause == LagCause.PAUSED ? State.PAUSED : own.state(),
           newCause,
           own.lagKnown(),
-own.lagSeconds(),
+          own.lagSeconds(),
           own.completeThrough(),
           own.slowestPartition(),
           own.laggingPartitions(),

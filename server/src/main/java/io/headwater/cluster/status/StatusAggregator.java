@@ -380,8 +380,8 @@ public final class StatusAggregator {
         new SiteStatus.Progress(
             state,
             refusal == null ? cause : refusal,
-lagKnown,
- lagKnown ? lagMillis / 1000.0 : SiteStatus.Progress.UNKNOWN_LAG_SECONDS,
+            lagKnown,
+            lagKnown ? lagMillis / 1000.0 : SiteStatus.Progress.UNKNOWN_LAG_SECONDS,
             Instant.ofEpochMilli(completeThroughMillis),
             slowestPartition,
             laggingPartitions,

@@ -98,7 +98,7 @@ public sealed interface SinkMessage extends Message {
           reader.readInt(),
           reader.readVarint(),
           reader.getRemaining() > 0 ? reader.readVarint() : NO_LIMIT,
- reader.getRemaining() > 0 ? reader.readVarint() : UNKNOWN_LAG);
+          reader.getRemaining() > 0 ? reader.readVarint() : UNKNOWN_LAG);
     }
 
     public boolean isDiskFull() {
