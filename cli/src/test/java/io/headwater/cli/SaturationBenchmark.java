@@ -26,13 +26,13 @@ import org.HdrHistogram.Recorder;
 
 /**
  * The generator of {@code scripts/measure-saturation}. It sends equally many {@code SET}s and
- * {@code GET}s of unevenly busy keys, and checks that each value belongs to its key. Above the
- * peak, a client refuses the commands that exceed its buffer, as a connection pool would.
+ * {@code GET}s of unevenly busy keys, and checks that each value belongs to its key. Above the peak
+ * it drops the commands beyond a backlog of 4 s, whatever their kind, so the mix stays equal.
  */
 public final class SaturationBenchmark {
   private static final int KEY_COUNT = 200_000;
   private static final int VALUE_BYTES = 500;
-  private static final int CLIENT_BUFFER_BYTES = 16 << 20;
+  private static final int MAX_BACKLOG_SECONDS = 4;
   private static final int WINDOW_SECONDS = 5;
   private static final int MAX_RECOVERY_SECONDS = 30;
   private static final byte[] GET = "GET".getBytes(US_ASCII);
@@ -50,7 +50,7 @@ public final class SaturationBenchmark {
   private long sentCount;
 
   private SaturationBenchmark(List<InetSocketAddress> nodes) {
-    ClientOptions options = ClientOptions.DEFAULT.withMaxPendingBytes(CLIENT_BUFFER_BYTES);
+    ClientOptions options = ClientOptions.DEFAULT.withMaxPendingBytes(Long.MAX_VALUE);
     clients =
         Stream.generate(() -> new ClusterClient(nodes, options))
             .limit(Runtime.getRuntime().availableProcessors())
@@ -71,18 +71,20 @@ public final class SaturationBenchmark {
       List<Window> windows = benchmark.runStage("depth " + inFlightCount, 20, inFlightCount, 0);
       peakRate = Math.max(peakRate, computeMeanRate(windows));
     }
+    int backlogCount = (int) (MAX_BACKLOG_SECONDS * peakRate);
     // The first window holds the backlog of the previous stage.
     double normalMillis =
-        benchmark.runStage("normal", 30, 0, peakRate / 2).stream()
+        benchmark.runStage("normal", 30, backlogCount, peakRate / 2).stream()
             .skip(1)
             .mapToDouble(Window::p99Millis)
             .max()
             .orElseThrow();
     long electionCount = -countElections(deployment);
     long offeredCount = -benchmark.sentCount;
-    double overloadRate = computeMeanRate(benchmark.runStage("overload", 60, 0, 2 * peakRate));
+    double overloadRate =
+        computeMeanRate(benchmark.runStage("overload", 60, backlogCount, 2 * peakRate));
     offeredCount += benchmark.sentCount;
-    List<Window> recovery = benchmark.runStage("recovery", 45, 0, peakRate / 2);
+    List<Window> recovery = benchmark.runStage("recovery", 45, backlogCount, peakRate / 2);
     electionCount += countElections(deployment);
     int recoverySeconds = 0;
     for (int index = 0; index < recovery.size(); index++) {
@@ -128,7 +130,7 @@ public final class SaturationBenchmark {
     return count;
   }
 
-  /** Sends {@code rate} commands per second, or if that is 0, keeps {@code inFlightCount} open. */
+  /** Offers {@code rate} commands per second, or if that is 0, keeps {@code inFlightCount} open. */
   private List<Window> runStage(String name, int seconds, int inFlightCount, double rate) {
     List<Window> windows = new ArrayList<>();
     long startNanos = System.nanoTime();
@@ -141,10 +143,12 @@ public final class SaturationBenchmark {
       if (nowNanos - windowStartNanos >= Duration.ofSeconds(WINDOW_SECONDS).toNanos()) {
         windows.add(finishWindow(name, nowNanos - windowStartNanos));
         windowStartNanos = nowNanos;
-      } else if (rate == 0
-          ? sentCount - completedCount.sum() < inFlightCount
-          : dueNanos - nowNanos <= 0) {
+      } else if (dueNanos - nowNanos <= 0 && sentCount - completedCount.sum() < inFlightCount) {
         sendCommand(dueNanos);
+      } else if (dueNanos - nowNanos <= 0 && rate > 0) {
+        sentCount++;
+        completedCount.increment();
+        errorCounts.merge("dropped", 1L, Long::sum);
       } else {
         LockSupport.parkNanos(500_000);
       }
