@@ -70,7 +70,6 @@ final class SourceRole implements SiteRole {
     discardLeadsOfResetSinks();
     sinks.values().forEach(SinkTracker::runTick);
     restartBarrier.runTick(sinks.values());
-    unchangedWriteVersions.samplePosition();
     Version position = context.getAppliedState().position();
     if (context.hasElapsed(
         position.equals(lastMarkPosition) ? IDLE_MARK_INTERVAL : BUSY_MARK_INTERVAL,

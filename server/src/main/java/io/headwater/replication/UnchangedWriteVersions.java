@@ -4,7 +4,6 @@ import io.headwater.keyspace.WriteSet;
 import io.headwater.partition.leader.PendingState;
 import io.headwater.record.Key;
 import io.headwater.record.KeyState;
-import io.headwater.record.Version;
 import io.headwater.replication.state.LeaderContext;
 import java.time.Duration;
 import java.util.Collection;
@@ -17,44 +16,30 @@ import java.util.Set;
  */
 final class UnchangedWriteVersions {
   /**
-   * Below the silence after which a sink accepts a successor. So a more recent change is either
+   * Below the silence after which a sink accepts a successor. So a more recent rewrite is either
    * lost, which fails {@code WAIT} too, or proves that no successor has written yet.
    */
-  private static final Duration MIN_IDLE_TIME = Duration.ofMillis(500);
+  private static final Duration MIN_REWRITE_INTERVAL = Duration.ofMillis(500);
 
   /** No memory is reserved for the record, and it is encoded on the partition's thread. */
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
+  private static final int MAX_RECORD_BYTES_ON_FULL_DISK = 64 << 10;
+
   private final LeaderContext context;
   private final Collection<SinkTracker> sinks;
-  private Version sampledPosition;
-  private long sampleNanos;
-
-  /** At most the time of the last change. */
-  private long changeNanos;
+  private long lastRewriteNanos;
 
   UnchangedWriteVersions(LeaderContext context, Collection<SinkTracker> sinks) {
     this.context = context;
     this.sinks = sinks;
-    sampledPosition = context.getPendingState().getState().position();
-    sampleNanos = context.getNanoTime();
-    changeNanos = sampleNanos - MIN_IDLE_TIME.toNanos();
-  }
-
-  void samplePosition() {
-    Version position = context.getPendingState().getState().position();
-    if (!position.equals(sampledPosition)) {
-      sampledPosition = position;
-      changeNanos = sampleNanos;
-    }
-    sampleNanos = context.getNanoTime();
+    lastRewriteNanos = context.getNanoTime() - MIN_REWRITE_INTERVAL.toNanos();
   }
 
   /** Call this once the leader's entry has {@code writes}, which confirm some key. */
   void rewriteKeyIfAtRisk(WriteSet writes) {
-    samplePosition();
     Set<Key> confirmedKeys = writes.getConfirmedKeys();
-    if (context.hasElapsed(MIN_IDLE_TIME, changeNanos)
+    if (context.hasElapsed(MIN_REWRITE_INTERVAL, lastRewriteNanos)
         && writes.getRecords().entrySet().stream()
             .allMatch(write -> write.getValue() == null && confirmedKeys.contains(write.getKey()))
         && sinks.stream().anyMatch(this::mayFollowSuccessor)) {
@@ -70,12 +55,15 @@ final class UnchangedWriteVersions {
   }
 
   private boolean isRewritable(Key key) {
-    return !key.hasSuffix()
-        && context.getPendingState().getRecordBytes(key) <= MAX_RECORD_BYTES
-        && !context.getReplica().getContext().diskFull().getAsBoolean();
+    int maxBytes =
+        context.getReplica().getContext().diskFull().getAsBoolean()
+            ? MAX_RECORD_BYTES_ON_FULL_DISK
+            : MAX_RECORD_BYTES;
+    return !key.hasSuffix() && context.getPendingState().getRecordBytes(key) <= maxBytes;
   }
 
   private void rewriteKey(Key key) {
+    lastRewriteNanos = context.getNanoTime();
     PendingState pending = context.getPendingState();
     KeyState state = pending.getKeyState(key);
     context

@@ -69,7 +69,7 @@ final class PreUpgradeApplyTest {
     sites.cutSites("a");
     sites.writeKeys("a", "token=lost");
     sites.promoteIsolatedSite("b");
-    assertThat(sites.runTransaction("b", "DEL token")).isEqualTo(":0");
+    assertThat(sites.runWithoutNewVersion("b", "DEL token")).isEqualTo(":0");
     sites.runForSeconds(1);
     PartitionStore store = sites.getReplica("b").getStore();
     StoreBatch batch = store.beginBatch();

@@ -56,7 +56,7 @@ class ReturningSiteTest {
     if (command.equals("FLUSHALL")) {
       UnchangedWriteTest.flushSite(sites, "b");
     } else {
-      assertThat(sites.runTransaction("b", command)).isEqualTo(":0");
+      assertThat(sites.runWithoutNewVersion("b", command)).isEqualTo(":0");
     }
     sites.runForSeconds(10);
     String source = passInterval(interval);
@@ -117,7 +117,7 @@ class ReturningSiteTest {
     if (command.equals("FLUSHALL")) {
       UnchangedWriteTest.flushSite(sites, "b");
     } else {
-      assertThat(sites.runTransaction("b", command)).isEqualTo(":0");
+      assertThat(sites.runWithoutNewVersion("b", command)).isEqualTo(":0");
     }
 
     assertThat(listConfirmedSinks("b")).isEmpty();

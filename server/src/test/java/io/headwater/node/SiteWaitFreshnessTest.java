@@ -1,10 +1,12 @@
 package io.headwater.node;
 
 import static io.headwater.replication.state.WriteSelection.DEFAULT;
+import static io.headwater.testing.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.headwater.cluster.operations.SiteOperations;
 import io.headwater.forwarding.SiteConfirmationQuery;
+import io.headwater.record.Version;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +52,42 @@ class SiteWaitFreshnessTest {
 
     assertThat(listConfirmingSinks(site)).isEmpty();
     assertThat(sites.listLostKeys(site)).containsExactly(command.split(" ", -1)[1]);
+  }
+
+  /** The expiry is lost too, but is not listed. */
+  @Test
+  void lostWriteThatChangedNothingIsListedAlthoughItFollowsAnExpiry() {
+    sites.runTransaction("a", "SET cache 1 EX 90");
+    sites.runForSeconds(1);
+    sites.cutSites("a");
+    sites.promoteIsolatedSite("b");
+    sites.writeKeys("b", "session=token");
+    Version position = sites.getReplica("a").getAppliedState().position();
+    sites.deployment.simulator.runUntil(
+        () -> sites.getReplica("a").getAppliedState().position().isAfter(position),
+        CoreDeployment.TIMEOUT);
+    assertThat(sites.runTransaction("a", "DEL session")).isEqualTo(":0");
+
+    sites.healLinks("b");
+    sites.runForSeconds(5);
+
+    assertThat(listConfirmingSinks("a")).isEmpty();
+  }
+
+  @Test
+  void lostWriteThatChangedNothingInALargeRecordFailsAWaitAfterTheRejoin() {
+    sites.writeKeys("a", "save=" + "x".repeat(2 << 20));
+    sites.runForSeconds(5);
+    sites.cutSites("a");
+    sites.promoteIsolatedSite("b");
+    assertThat(sites.runTransaction("b", "EXPIRE save 9000")).isEqualTo(":1");
+    assertThat(sites.runTransaction("a", "PERSIST save")).isEqualTo(":0");
+
+    sites.healLinks("b");
+    sites.runForSeconds(5);
+
+    Set<String> sinkNames = listConfirmingSinks("a");
+    assertStillFails(852, "Expecting empty", () -> assertThat(sinkNames).isEmpty());
   }
 
   @Test

@@ -99,6 +99,15 @@ final class TakeoverScript {
         .strip();
   }
 
+  /**
+   * Like {@link #runTransaction}, but a write that changes no byte gets no version, even while a
+   * sink is silent: a write of another key has just got one.
+   */
+  String runWithoutNewVersion(String site, String command) {
+    var _ = runTransaction(site, "DEL never-written");
+    return runTransaction(site, command);
+  }
+
   /** Returns null if the transaction has succeeded. */
   Failure tryTransaction(String site, ReplyWriter reply, String... commands) {
     return deployment.awaitResult(submitTransaction(site, reply, commands));

@@ -16,6 +16,7 @@ import io.headwater.storage.PartitionView;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +49,7 @@ class UnchangedWriteTest {
   void sinksValueIsQuarantinedAndDoesNotUndoTheNewerWrite(
       String initial, String older, String newer) {
     promoteLaggingSite(initial, older);
-    runCommands("b", newer);
+    Stream.of(newer.split(";")).forEach(command -> sites.runWithoutNewVersion("b", command));
     List<String> sourceValue = sites.readKeys("b", "k");
     sites.restartSite("b");
 
