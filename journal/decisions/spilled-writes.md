@@ -44,6 +44,8 @@ One run, on four shared cores of a host with a load average of 45 to 66. Two sit
 
 A `SET` of another slot waited at most 0.76 s during the first four and a `RESTORE` of 45 MB. The source reached 1,545 MiB, and the sink 1,105 MiB.
 
+An edit in place now collects its pages first. Moving one of 100,000 members, without a partition, took 11.8 to 13.7 µs of CPU time before and 9.6 to 12.4 µs after, in three alternating runs on that host.
+
 ## Costs
 
 - Copied pages cross the link whole, and the partition's later writes reach the sinks behind them.
