@@ -68,7 +68,7 @@ These compare whole builds, so they include the new compaction and batch interva
 
 - A follower caches a record only if a client reads it there. A new leader therefore starts with a cold cache, while a node's cache now holds only the partitions that it leads.
 - Damage to a follower's record is found by a read or the scrub, no longer by the key's next write.
-- After a rollback, an outdated replica can have an older key with another base. It then receives files instead of differences.
+- After a rollback, an outdated replica can have an older key with another base. It then receives [that key's whole leaf](../bugs/820-missing-key-forces-files.md).
 
 ## Tests
 

@@ -40,8 +40,7 @@ A finished leaf raises its version, so an interrupted update resumes, also under
 The files are copied instead in these cases:
 
 - A sample finds over a quarter of the bytes changed.
-- The receiver lacks a key below its leaf's version, as when it stopped during a fullsync. In a simulation that always chose
-  differences, that ended 8 of 109 updates.
+- The receiver lacks a key below its leaf's version, as when it stopped during a fullsync, and [a second attempt](../bugs/820-missing-key-forces-files.md) finds one again.
 - The receiver restarts during the update. Its store then has no header, and opens empty.
 
 ## The replaced copy

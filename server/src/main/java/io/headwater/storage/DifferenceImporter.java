@@ -9,9 +9,11 @@ import io.headwater.record.RecordHash;
 import io.headwater.record.Version;
 import io.headwater.runtime.RequestBudget;
 import io.headwater.storage.DifferenceFormat.ChunkType;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +43,18 @@ final class DifferenceImporter {
   /** The size of a chunk does not bound the number of keys that it removes. */
   private static final int MAX_BATCH_REMOVAL_COUNT = 4096;
 
+  private static final int NO_LEAF = -1;
+
   private final EnginePartitionStore store;
 
   /** Unlike the hash tree's versions, these rise only once a whole leaf has been updated. */
   private final List<Version> leafVersions = new ArrayList<>();
 
+  /** The leaves in which this attempt may lack a key. The next one receives them whole. */
+  private final BitSet incompleteLeaves = new BitSet();
+
+  private int missingKeyCount;
+  private boolean wholeLeavesRequested;
   private byte[] nextRowKey;
   private int nextLeaf;
   private long chunkCount;
@@ -73,6 +82,8 @@ final class DifferenceImporter {
     nextRowKey = RowKeys.getPartitionStart();
     nextLeaf = 0;
     chunkCount = 0;
+    incompleteLeaves.clear();
+    missingKeyCount = 0;
     header = null;
     return DifferenceFormat.encodeToken(leafVersions);
   }
@@ -109,7 +120,7 @@ final class DifferenceImporter {
 
   private void applyKeys(ByteReader content) {
     Key lastKey = content.readNullable(Key::readFrom);
-    LongSet fingerprints = new LongOpenHashSet(content.readList(ByteReader::readLong));
+    List<Long> fingerprints = content.readList(ByteReader::readLong);
     Map<Key, ReceivedKey> states = new LinkedHashMap<>();
     while (content.getRemaining() > 0) {
       Key key = Key.readFrom(content);
@@ -121,10 +132,14 @@ final class DifferenceImporter {
         lastKey == null
             ? RowKeys.getPartitionEnd()
             : RowKeys.getSuccessor(RowKeys.encodeKey(lastKey));
-    replaceKeys(endRowKey, fingerprints, states);
+    markIncompleteLeaves(
+        replaceKeys(endRowKey, fingerprints, states),
+        lastKey == null ? Key.LEAF_COUNT - 1 : lastKey.getLeaf());
     nextRowKey = endRowKey;
     for (; nextLeaf < (lastKey == null ? Key.LEAF_COUNT : lastKey.getLeaf()); nextLeaf++) {
-      leafVersions.set(nextLeaf, getMaxVersion(nextLeaf));
+      if (!incompleteLeaves.get(nextLeaf)) {
+        leafVersions.set(nextLeaf, getMaxVersion(nextLeaf));
+      }
     }
     if (lastKey == null) {
       EnginePartitionStore.Batch batch = store.beginBatch();
@@ -133,15 +148,28 @@ final class DifferenceImporter {
     }
   }
 
-  /** Empties {@code fingerprints} and changes {@code states}. */
-  private void replaceKeys(byte[] endRowKey, LongSet fingerprints, Map<Key, ReceivedKey> states) {
+  /**
+   * Changes {@code states}, and returns for each fingerprint the leaf of its key, or {@link
+   * #NO_LEAF} if the store lacks that key.
+   */
+  private int[] replaceKeys(
+      byte[] endRowKey, List<Long> fingerprints, Map<Key, ReceivedKey> states) {
+    var indexByFingerprint = new Long2IntOpenHashMap(fingerprints.size());
+    for (int index = 0; index < fingerprints.size(); index++) {
+      indexByFingerprint.put(fingerprints.get(index).longValue(), index);
+    }
+    int[] leaves = new int[fingerprints.size()];
+    Arrays.fill(leaves, NO_LEAF);
     StoreBatch batch = store.beginBatch();
     try (EnginePartitionSnapshot snapshot = store.openSnapshot();
         EngineView.Cursor cursor = snapshot.openRowCursor(Family.METADATA, nextRowKey, endRowKey)) {
       while (cursor.advanceRow()) {
         MetadataRow previous = MetadataRow.decodeRow(cursor.getKey(), cursor.getValue());
-        if (!fingerprints.remove(DifferenceFormat.computeFingerprint(cursor.getKey(), previous))) {
-          Key key = RowKeys.decodeKey(cursor.getKey());
+        Key key = RowKeys.decodeKey(cursor.getKey());
+        long fingerprint = DifferenceFormat.computeFingerprint(cursor.getKey(), previous);
+        if (indexByFingerprint.containsKey(fingerprint)) {
+          leaves[indexByFingerprint.remove(fingerprint)] = key.getLeaf();
+        } else {
           ReceivedKey next = states.remove(key);
           batch.changeKey(
               next == null
@@ -154,15 +182,31 @@ final class DifferenceImporter {
         }
       }
     }
-    if (!fingerprints.isEmpty()) {
-      throw new DamagedDataException(
-          "it lacks %d keys below the versions of their leaves, so it needs all files"
-              .formatted(fingerprints.size()));
-    }
     for (Map.Entry<Key, ReceivedKey> added : states.entrySet()) {
       batch.changeKey(added.getValue().createWrite(added.getKey(), null));
     }
     batch.commit(null);
+    return leaves;
+  }
+
+  /** Fingerprints are in key order, so a missing key lies between the leaves of its neighbors. */
+  private void markIncompleteLeaves(int[] leaves, int lastLeaf) {
+    int previousLeaf = nextLeaf;
+    boolean missing = false;
+    for (int index = 0; index <= leaves.length; index++) {
+      int leaf = index < leaves.length ? leaves[index] : lastLeaf;
+      if (leaf == NO_LEAF) {
+        missing = true;
+        missingKeyCount++;
+        continue;
+      }
+      if (missing) {
+        incompleteLeaves.set(previousLeaf, leaf + 1);
+        Collections.fill(leafVersions.subList(previousLeaf, leaf + 1), Version.ZERO);
+      }
+      missing = false;
+      previousLeaf = leaf;
+    }
   }
 
   private void applyRows(ByteReader content) {
@@ -175,6 +219,15 @@ final class DifferenceImporter {
   }
 
   private void verifyResult(ByteReader content) {
+    if (missingKeyCount > 0) {
+      failed = wholeLeavesRequested;
+      wholeLeavesRequested = true;
+      throw new DamagedDataException(
+          "it lacks %d keys below the versions of their leaves, so it needs %s"
+              .formatted(
+                  missingKeyCount,
+                  failed ? "all files" : incompleteLeaves.cardinality() + " whole leaves"));
+    }
     byte[] receivedHeader = content.readSizedBytes();
     RecordHash expectedHash = RecordHash.readFrom(content);
     RecordHash actualHash = store.summarizeLeaves(LeafRange.ALL).hash();

@@ -137,11 +137,24 @@ class DifferenceTransferTest extends StorePairFixture {
 
   /** A repair at a sink can add a key below the version of its leaf. */
   @Test
-  void copiesFilesAfterFindingThatItLacksAnOldKey() {
-    TestStores.writeRecord(source, createKey(5000), 1, createRecord(1, 10));
+  void receivesWholeLeavesAfterFindingThatItLacksOldKeys() {
+    for (int index = 1001; index < KEY_COUNT; index += 1000) {
+      TestStores.writeRecord(source, createKey(index), 1, createRecord(1, 10));
+    }
 
-    assertThatThrownBy(() -> importChunks(beginTransfer())).hasMessageContaining("lacks 1 keys");
+    assertThatThrownBy(() -> importChunks(beginTransfer())).hasMessageContaining("lacks");
     assertThatThrownBy(target::finishImport).isInstanceOf(DamagedDataException.class);
+    assertThat(completeTransfer()).isLessThan(TOTAL_BYTES / 50);
+  }
+
+  @Test
+  void copiesFilesAfterFindingTwiceThatItLacksAnOldKey() {
+    for (int index : List.of(5000, 6000)) {
+      TestStores.writeRecord(source, createKey(index), 1, createRecord(1, 10));
+
+      assertThatThrownBy(() -> importChunks(beginTransfer())).hasMessageContaining("lacks 1 keys");
+      assertThatThrownBy(target::finishImport).isInstanceOf(DamagedDataException.class);
+    }
     assertThat(completeTransfer()).isGreaterThan(TOTAL_BYTES);
   }
 
