@@ -13,5 +13,6 @@
   | The same, one of three nodes with reads of 100 ms | 23 s, now 0.19 | Its last leader leaves after 45 s, now 19 |
   | Pages, one of three nodes with reads of 15 ms | 53 s, now 0.41 | Its first leader left after 51 s; now all by 19 |
 
+- **Checks on real processes.** With reads of 3 ms, 188,405 pipelined increments and reads of cold pages and undeclared keys all had the expected reply, and the sink had the same fields. A page read that hung moved the leader after 7.3 s.
 - **Tests.** `UncachedWriteTest`: `writeOfAnUndeclaredUncachedKeyDelaysOnlyItsSlot`, `writeWhosePrefetchHasNoEffectReadsOnTheReadPool` and `schedulerRepeatsAReadThatHangsOnTheReadPool`
 - **Cost.** Such a write runs twice, and takes two more thread hops. A node runs 12 to 32 of them at a time.
