@@ -50,7 +50,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} sites accept writes. Stop the writers at each until only one is the source; the lower epoch can win."
+          summary: "{{ $value }} sites accept writes. Stop the writers at each until only one is the source; the writes of the site that loses become lost writes."
           runbook: docs/operating/failover.md#two-sources-meet
       - alert: HeadwaterNoWritableSource
         expr: sum(max by (site) (headwater_accepting_writes)) == 0

@@ -26,6 +26,10 @@ public final class SynchronousKeys {
     return encodedPrefixes.length == 0;
   }
 
+  public List<String> getPrefixes() {
+    return prefixes;
+  }
+
   /** Returns the number of sinks that must store a write. */
   public int getSinkCount() {
     return sinkCount;

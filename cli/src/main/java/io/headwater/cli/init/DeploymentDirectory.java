@@ -132,7 +132,8 @@ final class DeploymentDirectory {
     }
     for (Inventory.Site site : inventory.sites()) {
       for (Inventory.Node node : site.nodes()) {
-        NodeConfig.parse(inventory.formatConfig(site, node), Path.of(CONFIG_FILE));
+        UsableSettings.requireUsable(
+            NodeConfig.parse(inventory.formatConfig(site, node), Path.of(CONFIG_FILE)));
       }
     }
   }

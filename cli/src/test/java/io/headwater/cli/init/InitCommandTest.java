@@ -159,6 +159,9 @@ class InitCommandTest {
           --set=node.memroy=1GiB            | unknown key node.memroy
           --set=node.memory=1               | expected a size
           --set=cluster.partition_count=8   | only be set when a deployment is created
+          --set=node.memory=200MiB          | needs at least 512MiB
+          --set=replication.synchronous_sink_count=2 | the deployment has 1
+          --set=replication.synchronous_key_prefixes=["purchase:*"] | is no pattern
           --user=../x=admin                 | name must be
           --user=x=root                     | role must be one of
           --remove-user=admin               | role admin
