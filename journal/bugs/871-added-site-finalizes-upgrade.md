@@ -6,4 +6,5 @@
 - **Fix.** A site takes the version only of its source or of a member, and a site with a higher version becomes no member. `waiting` names `upgrade finalize`.
 - **Rejected.** A refusal in `sink add`, which needs an answer of that site, and so misses one that is down at that time.
 - **Test.** `RollingUpgradeTest.aSiteThatWasFinalizedInADrillJoinsOnlyAfterTheFinalizationOfTheOthers`
-- **Cost.** That site serves no reads until the deployment is finalized.
+- **Cost.** That site serves no reads until the deployment is finalized. A restored source has the lowest version until a member raises it, so a sink that no site knew waits in the same way.
+  `RestoreMembershipTest` has such a sink, and now finalizes after the restore, as the manual says.

@@ -155,6 +155,8 @@ final class ClientSession implements Session, ConnectionHandler, TaskRouter.List
     String message = transaction.markAborted(error);
     if (name != null && name.isKeyword(0, "watch")) {
       watches.recordRejectedWatch();
+    } else if (name != null) {
+      router.recordRejection(name.getRemaining(1), message);
     }
     failRequest(request, message);
   }

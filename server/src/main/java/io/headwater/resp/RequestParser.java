@@ -35,6 +35,7 @@ public final class RequestParser {
 
   private static final int MAX_HEADER_BYTES = 16;
   private static final int MAX_COMMAND_NAME_BYTES = 32;
+  private static final int MAX_REJECTED_ARGUMENT_COUNT = 4;
   private static final long INCOMPLETE = Long.MIN_VALUE;
   private static final byte[][] NO_ARGUMENTS = {};
 
@@ -115,11 +116,18 @@ public final class RequestParser {
     return waitingForMemory;
   }
 
+  public boolean hasPartialRequest() {
+    return argumentCount > 0;
+  }
+
   public boolean hasChargedMemory() {
     return chargedBytes > 0;
   }
 
-  /** Returns the command name of the last rejected request, or null if it had not arrived. */
+  /**
+   * Returns the command name of the last rejected request and its first short arguments, or null if
+   * the name had not arrived.
+   */
   public @Nullable Arguments getRejectedName() {
     return rejectedName;
   }
@@ -127,7 +135,13 @@ public final class RequestParser {
   /** Skips the rest of the current request, and returns {@code error} for convenience. */
   public CommandException rejectRequest(CommandException error) {
     boolean hasName = argumentIndex > 0 && arguments[0].length <= MAX_COMMAND_NAME_BYTES;
-    rejectedName = hasName ? new Arguments(Arrays.copyOf(arguments, 1)) : null;
+    rejectedName =
+        hasName
+            ? new Arguments(
+                Arrays.stream(arguments, 0, Math.min(argumentIndex, MAX_REJECTED_ARGUMENT_COUNT))
+                    .filter(argument -> argument.length <= MIN_CHARGE_BYTES)
+                    .toArray(byte[][]::new))
+            : null;
     skipping = true;
     waitingForMemory = false;
     releaseArguments();

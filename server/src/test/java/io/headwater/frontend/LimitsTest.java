@@ -222,12 +222,25 @@ class LimitsTest {
     other.sendBytes("*2\r\n$4\r\nECHO\r\n$4000000\r\n");
     await().until(() -> server.metrics.getMemoryBytes() > 3 * MIB);
     String error = "-" + ClientErrors.MEMORY_ERROR;
-    assertThat(client.callCommands("SET a " + "v".repeat(3 * MIB), "GETDEL a", "EXISTS {a}b"))
+    assertThat(client.callCommands("SET b " + "v".repeat(3 * MIB), "GETDEL a", "EXISTS {a}b"))
         .containsExactly(error, error, ":0");
+    server.clockOffsetNanos.addAndGet(Duration.ofMillis(20).toNanos());
     assertThat(client.callCommands("EXISTS a")).containsExactly(":1");
     other.close();
     await().until(() -> server.metrics.getMemoryBytes() == 0);
     assertThat(client.callCommand("GETDEL a").text().length()).isEqualTo(3 * MIB + 1);
+  }
+
+  @Test
+  void refusesTheWritesBehindOneThatHadNoMemoryForItsArguments() throws IOException {
+    startSmallServer(TIMEOUT);
+    client.callCommand("SETRANGE a " + 3 * MIB + " x");
+    server.connectClient().sendBytes("*2\r\n$4\r\nECHO\r\n$4000000\r\n");
+    await().until(() -> server.metrics.getMemoryBytes() > 3 * MIB);
+    String error = "-" + ClientErrors.MEMORY_ERROR;
+
+    assertThat(client.callCommands("SET a " + "v".repeat(3 * MIB), "DEL a"))
+        .containsExactly(error, error);
   }
 
   @Test

@@ -129,6 +129,22 @@ class PipeliningTest {
   }
 
   @Test
+  void keepsARefusalWhileItsPipelineArrivesSlowly() throws IOException {
+    String command = WireClient.encodeRequest(List.of("SET", "a", "1"));
+    client.sendBytes(command + command.substring(0, 6));
+    Submission first = service.takeSubmission();
+    service.holding = false;
+    first.operation().onFailure(Failure.SOURCE_UNREACHABLE);
+    String error = client.readReplies(1).getFirst();
+
+    for (int step = 0; step < 10; step++) {
+      server.clockOffsetNanos.addAndGet(Duration.ofMillis(250).toNanos());
+      client.sendBytes(command.substring(6) + command.substring(0, 6));
+      assertThat(client.readReplies(1)).as("step=%d", step).containsExactly(error);
+    }
+  }
+
+  @Test
   void refusesTheUnparsedRestOfAPipelineWithARefusedWrite() throws IOException {
     String rest = WireClient.encodeRequest(List.of("SET", "a", "2"));
     client.sendBytes(WireClient.encodeRequest(List.of("SET", "a", "1")) + rest.substring(0, 6));
@@ -141,6 +157,7 @@ class PipeliningTest {
 
     assertThat(error).startsWith("-TRYAGAIN");
     assertThat(client.readReplies(1)).containsExactly(error);
+    server.clockOffsetNanos.addAndGet(Duration.ofMillis(20).toNanos());
     assertThat(client.callCommands("GET a", "SET a 3")).containsExactly("$-1", "+OK");
   }
 

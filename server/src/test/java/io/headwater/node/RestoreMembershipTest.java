@@ -132,6 +132,7 @@ final class RestoreMembershipTest {
     sites.runForSeconds(20);
     assertThat(sites.readKeys("c", "key")).containsExactly("new");
 
+    deployment.awaitResult(deployment.getOperations("a-1").finalizeUpgrade());
     addSink("c");
     sites.waitUntilStreaming("a");
 

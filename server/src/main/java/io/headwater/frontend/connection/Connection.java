@@ -42,6 +42,9 @@ public interface Connection {
 
   boolean hasUnparsedInput();
 
+  /** Returns whether a request has been parsed in part. */
+  boolean hasPartialRequest();
+
   /** Returns whether the client has been sent everything before the reply to {@code request}. */
   boolean isAwaitingReply(Request request);
 

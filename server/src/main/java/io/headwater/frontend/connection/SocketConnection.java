@@ -241,6 +241,11 @@ public final class SocketConnection extends ChannelInboundHandlerAdapter impleme
   }
 
   @Override
+  public boolean hasPartialRequest() {
+    return parser.hasPartialRequest();
+  }
+
+  @Override
   public boolean isAwaitingReply(Request request) {
     return sequencer.isNextReply(request) && output.getUnsentBytes() == 0;
   }

@@ -4,12 +4,20 @@ import io.headwater.frontend.connection.Connection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 
-/** The {@link WriteRefusal}s of a pipeline whose rest has not been parsed yet. */
+/**
+ * The {@link WriteRefusal}s of a pipeline whose rest has not been parsed yet. The protocol does not
+ * mark a pipeline's end, so they last until the client pauses between two commands.
+ */
 final class PipelineRefusals {
+  /** Below the delays after which client libraries repeat a command. */
+  private static final Duration MIN_PAUSE = Duration.ofMillis(15);
+
   private final Connection connection;
   private final NodeServices node;
   private final Int2ObjectOpenHashMap<WriteRefusal> refusalsBySlot = new Int2ObjectOpenHashMap<>(0);
   private long lastRefusalNanos;
+  private long lastTaskNanos;
+  private boolean inputDrained;
 
   PipelineRefusals(Connection connection, NodeServices node) {
     this.connection = connection;
@@ -17,28 +25,43 @@ final class PipelineRefusals {
   }
 
   void recordRefusal(int slot, WriteRefusal refusal) {
-    if (connection.hasUnparsedInput()) {
+    if (hasFurtherInput()) {
       refusalsBySlot.put(slot, refusal);
       lastRefusalNanos = node.clock().getNanoTime();
+      lastTaskNanos = lastRefusalNanos;
+      inputDrained = false;
     }
   }
 
-  /**
-   * Applies the refusal of {@code slot} to a task that has just been parsed. The refusals end with
-   * the input, or after {@code clients.hold_timeout} if that never pauses.
-   */
+  /** Applies the refusal of {@code slot} to a task that has just been parsed. */
   void applyRefusal(int slot, RoutedTask routed) {
     if (refusalsBySlot.isEmpty()) {
       return;
     }
-    Duration age = Duration.ofNanos(node.clock().getNanoTime() - lastRefusalNanos);
-    boolean expired = age.compareTo(node.limits().holdTimeout()) > 0;
+    long nowNanos = node.clock().getNanoTime();
+    if (hasPipelineEnded(nowNanos)) {
+      refusalsBySlot.clear();
+      return;
+    }
     WriteRefusal refusal = refusalsBySlot.get(slot);
-    if (refusal != null && !expired) {
+    if (refusal != null) {
       refusal.applyTo(routed);
     }
-    if (expired || !connection.hasUnparsedInput()) {
-      refusalsBySlot.clear();
+    lastTaskNanos = nowNanos;
+    inputDrained = !hasFurtherInput();
+  }
+
+  /** A connection that several threads share may never pause, so its refusals also expire. */
+  private boolean hasPipelineEnded(long nowNanos) {
+    long pauseNanos = nowNanos - lastTaskNanos;
+    if (!inputDrained) {
+      return pauseNanos > node.limits().stallTimeout().toNanos();
     }
+    return pauseNanos > MIN_PAUSE.toNanos()
+        || nowNanos - lastRefusalNanos > node.limits().holdTimeout().toNanos();
+  }
+
+  private boolean hasFurtherInput() {
+    return connection.hasUnparsedInput() || connection.hasPartialRequest();
   }
 }

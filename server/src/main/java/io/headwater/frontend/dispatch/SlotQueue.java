@@ -424,7 +424,7 @@ final class SlotQueue {
     if (routed.task.isWrite()
         && routed.inheritedError == null
         && WriteRefusal.isRepeatedError(error)) {
-      var refusal = new WriteRefusal(routed, error);
+      var refusal = new WriteRefusal(routed.task.getKeys(), error);
       waitingTasks.forEach(refusal::applyTo);
       router.refusals.recordRefusal(slot, refusal);
     }

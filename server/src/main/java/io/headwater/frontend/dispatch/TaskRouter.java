@@ -5,7 +5,10 @@ import io.headwater.frontend.connection.ClientErrors;
 import io.headwater.frontend.connection.Connection;
 import io.headwater.frontend.connection.Request;
 import io.headwater.keyspace.Topology;
+import io.headwater.record.Key;
+import io.headwater.record.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 
 /**
  * Sends the tasks of one connection to their partitions, in order within each slot. Confined to its
@@ -48,6 +51,14 @@ public final class TaskRouter {
       queuesBySlot.put(slot, queue);
     }
     queue.addTask(routed);
+  }
+
+  /** Records a request that got {@code error} before it was parsed, and may write {@code keys}. */
+  public void recordRejection(List<byte[]> keys, String error) {
+    if (WriteRefusal.isRepeatedError(error)) {
+      var refusal = new WriteRefusal(keys.stream().map(Key::new).toList(), error);
+      keys.forEach(key -> refusals.recordRefusal(Slots.computeSlot(key), refusal));
+    }
   }
 
   /** Returns whether every task has completed. */

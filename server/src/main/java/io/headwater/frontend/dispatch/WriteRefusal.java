@@ -1,5 +1,6 @@
 package io.headwater.frontend.dispatch;
 
+import io.headwater.record.Key;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 
@@ -13,9 +14,9 @@ final class WriteRefusal {
   private final String error;
   private final LongOpenHashSet keyHashes = new LongOpenHashSet();
 
-  WriteRefusal(RoutedTask write, String error) {
+  WriteRefusal(List<Key> keys, String error) {
     this.error = error;
-    applyTo(write);
+    keys.forEach(key -> keyHashes.add(key.getHash()));
   }
 
   static boolean isRepeatedError(String error) {
