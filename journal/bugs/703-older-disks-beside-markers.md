@@ -25,6 +25,13 @@ They are fixed for sinks and sources.
 - **Cost.** A second sync for each batch of the log. A marker directory that hangs stops the log as a hung data disk does; one that returns errors only ends the protection.
   A source whose disks go back needs an operator even if the lost entries held no client write.
 
+`bench --mode steady` ran on two sites of one node, with 2,000 writes and 2,000 reads per second, alternately. The markers were on the data disk, where such a sync takes 0.2 ms, with a p99 of 2.8 ms. The host was busy, and the full load was not measured.
+
+| Build | Write p50, ms | Write p99, ms | Lag p50, ms | Read p99 at the sink, ms |
+|---|---|---|---|---|
+| Before | 7.4, 7.2, 6.6, 7.2 | 19.3, 18.2, 13.3, 18.6 | 172, 176, 174, 177 | 9.7, 6.5, 4.8, 7.2 |
+| After | 7.8, 8.4, 8.3, 7.4 | 20.5, 23.2, 24.5, 22.9 | 177, 179, 180, 176 | 9.9, 6.6, 8.1, 6.9 |
+
 | Option | Verdict |
 |---|---|
 | Sync each partition's position between commit and apply | A spike added 4 ms to a sink's lag. But reads of changed keys and all reads at followers wait for that sync, and it needs stall detection of its own. |
@@ -32,3 +39,12 @@ They are fixed for sinks and sources.
 | Write the log's end in the background after each sync | No latency, but an acknowledged batch is uncovered for the time of one sync. |
 | Withhold every replica of a node whose log is replaced | A minority that has recovered from its peers would stay withheld during a cut, and at a source for good. |
 | Sync the log's end before the acknowledgement, and mark the terms | Chosen. The marker never exceeds the log, no read waits, and the Raft messages are unchanged. |
+
+## A replica without markers
+
+- **Found by** an independent model that tested this fix on real processes.
+- **Symptom.** A node of a withheld site was reinstalled. It was refilled by its peers, served their older values, and at a source accepted writes.
+- **Cause.** Only a node whose own marker had a position was withheld.
+- **Fix.** A replica without any record is withheld in a rollback generation too, until the replicated state shows a mark or a promotion after that generation's start, which its number gives in seconds.
+- **Test.** `OlderDisksTest.reinstalledNodeAnswersOnlyOnceItsSiteHasRecoveredFromTheRollback` failed before.
+- **Cost.** An override leaves no replicated record. A node that joins an overridden source without a reachable sink can therefore need the command again.

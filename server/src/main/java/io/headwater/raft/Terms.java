@@ -21,6 +21,11 @@ public final class Terms {
     return (term & ROLLBACK_BIT) == 0 ? 0 : getGeneration(term);
   }
 
+  /** Returns a time after the start of {@code generation}, on the clock of its first candidate. */
+  public static long getLatestStartMillis(long generation) {
+    return (generation + 1) * 1000;
+  }
+
   static long getRollbackGenerationStart(long term, long wallTimeMillis) {
     return getNextGenerationStart(term, wallTimeMillis) | ROLLBACK_BIT;
   }

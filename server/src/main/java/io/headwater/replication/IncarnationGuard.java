@@ -2,6 +2,7 @@ package io.headwater.replication;
 
 import io.headwater.partition.ServingGuard;
 import io.headwater.partition.log.StoreHeader;
+import io.headwater.raft.Terms;
 import io.headwater.record.Epochs;
 import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
@@ -105,11 +106,24 @@ final class IncarnationGuard implements ServingGuard {
           && (hasTimeOfCopy || !hasCaughtUp(state))) {
         return false;
       }
+      // A new replica has the state of its peers, but not their markers.
+      if (served.isUnknownPartition(partition)
+          && !hasResumedAfter(state, Terms.getLatestStartMillis(generation))) {
+        return false;
+      }
       served.recordRollbackGeneration(partition, generation);
     }
     rolledBackCompleteThroughMillis = null;
     admittedRollbackGeneration = generation;
     return true;
+  }
+
+  /** A withheld source sends no marks, so its sinks' times advance only after an override. */
+  private static boolean hasResumedAfter(ReplicationState state, long wallMillis) {
+    return state.sink.completeThroughMillis > wallMillis
+        || isPromotedAfter(state, wallMillis)
+        || state.source.sinks.values().stream()
+            .anyMatch(sink -> sink.completeThroughMillis > wallMillis);
   }
 
   private boolean hasServedPosition(ReplicationState state, Version position) {
@@ -134,10 +148,13 @@ final class IncarnationGuard implements ServingGuard {
 
   /** A replica that this guard withholds answers as a learner, so its promotion needs force. */
   private boolean isPromotedSinceStart(ReplicationState state) {
+    return isPromotedAfter(state, startMillis);
+  }
+
+  private static boolean isPromotedAfter(ReplicationState state, long wallMillis) {
     return state.takeover.isOwnEpoch(state.epoch)
         && state.history.getLastEpoch() == state.epoch
         && state.history.periods().stream()
-            .anyMatch(
-                period -> period.epoch() == state.epoch && period.startMillis() > startMillis);
+            .anyMatch(period -> period.epoch() == state.epoch && period.startMillis() > wallMillis);
   }
 }

@@ -35,6 +35,7 @@ public final class ServedIncarnations {
   private final SortedMap<Integer, Long> rollbackGenerationsByPartition = new TreeMap<>();
   private final Runnable changeListener;
   private boolean hasUnreportedPosition;
+  private boolean positionsDiscarded;
   private @Nullable Long lastReportNanos;
 
   /** {@code changeListener} must not block. */
@@ -121,6 +122,11 @@ public final class ServedIncarnations {
         && rollbackGenerationsByPartition.getOrDefault(partition, 0L) != generation;
   }
 
+  /** Returns whether neither a record nor an override in this process tells what may be served. */
+  public synchronized boolean isUnknownPartition(int partition) {
+    return !positionsDiscarded && !incarnationsByPartition.containsKey(partition);
+  }
+
   public synchronized void recordRollbackGeneration(int partition, long generation) {
     if (!Objects.equals(rollbackGenerationsByPartition.put(partition, generation), generation)) {
       changeListener.run();
@@ -130,6 +136,7 @@ public final class ServedIncarnations {
   /** Lets all partitions serve from any position. */
   public synchronized void discardPositions() {
     positionsByPartition.clear();
+    positionsDiscarded = true;
     changeListener.run();
   }
 

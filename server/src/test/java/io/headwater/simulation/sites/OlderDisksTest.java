@@ -78,6 +78,35 @@ final class OlderDisksTest {
     sites.checkConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reinstalledNodeAnswersOnlyOnceItsSiteHasRecoveredFromTheRollback(boolean source) {
+    startSites(3);
+    Site site = source ? sites.siteA : sites.siteB;
+    SiteDisks olderDisks = SiteDisks.copyDisks(site);
+    if (source) {
+      sites.isolateSite(site);
+      sites.writeKey(site, key);
+    } else {
+      sites.replicateWrite(sites.siteA, key, site);
+      sites.isolateSite(site);
+    }
+    rebootWithOlderDisks(olderDisks);
+
+    reinstallNode(site.nodes.getFirst());
+
+    assertNoAnswer(site);
+    if (source) {
+      var _ =
+          sites.runCommand(site, operations -> operations.overrideRecovery(site.getHostName(1)));
+    }
+    sites.deployment.network.healAll();
+    sites.runForSeconds(15);
+    sites.isolateSite(site);
+    reinstallNode(site.nodes.getLast());
+    assertAllNodesAnswer(site);
+  }
+
   @Test
   void olderDiskOfAMinorityWithholdsNoReplicaAfterAPowerLoss() {
     startSites(3);
@@ -215,6 +244,13 @@ final class OlderDisksTest {
     olderDisks.rollBack(sites.deployment, SiteNode::restoreDataBesideMarkers);
     sites.deployment.startNodes();
     sites.runForSeconds(10);
+  }
+
+  private void reinstallNode(SiteNode node) {
+    node.losePower();
+    node.reinstallMachine();
+    node.startProcess();
+    sites.runForSeconds(15);
   }
 
   private void rebootSite(Site site) {

@@ -65,7 +65,7 @@ final class SiteNode {
   long processStartNanos;
 
   private final Deployment deployment;
-  private final ServedIncarnations served;
+  private ServedIncarnations served;
   private MemoryEngineProvider.Image image = MemoryEngineProvider.Image.EMPTY;
   private SimulatedHighWaterMark mark = new SimulatedHighWaterMark();
   private Scheduler clientScheduler;
@@ -230,6 +230,14 @@ final class SiteNode {
   void wipeData() {
     restoreDataBesideMarkers(
         new DataDirectory(new SimulatedDisk(), MemoryEngineProvider.Image.EMPTY));
+  }
+
+  /** Empties this stopped node, with its marker directory. */
+  void reinstallMachine() {
+    wipeData();
+    mark = new SimulatedHighWaterMark();
+    served = new ServedIncarnations(() -> {});
+    site.markers.put(nodeId, served);
   }
 
   void jumpClock(long offsetMillis) {
