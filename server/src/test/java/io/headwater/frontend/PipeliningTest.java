@@ -103,7 +103,7 @@ class PipeliningTest {
     service.executeWithoutEffect(first);
     service.completeSubmission(second);
     first.operation().onFailure(Failure.NOT_LEADER);
-    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.WRITE_ORDER_ERROR, ":1");
+    assertThat(client.readReplies(2)).containsExactly("-" + ClientErrors.OVERTAKEN_ERROR, ":1");
     assertThat(client.callCommands("GET a")).containsExactly("$y");
   }
 
@@ -126,6 +126,22 @@ class PipeliningTest {
     assertThat(replies.getFirst()).startsWith("-TRYAGAIN");
     assertThat(replies.getLast()).startsWith(expectedReply);
     assertThat(client.callCommands("GET a", "SET a 3")).containsExactly("$-1", "+OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEL a, -TRYAGAIN", "DEL {a}b, :0"})
+  void refusesAWriteOfTheKeyOfARefusedRead(String command, String expectedReply)
+      throws IOException {
+    Submission read = sendAndTake("GET a");
+    server.clockOffsetNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    client.sendCommands(command, "GET c");
+    service.completeSubmission(service.takeSubmission());
+    service.holding = false;
+    read.operation().onFailure(Failure.OVERLOADED);
+
+    List<String> replies = client.readReplies(2);
+    assertThat(replies.getFirst()).startsWith("-TRYAGAIN");
+    assertThat(replies.getLast()).startsWith(expectedReply);
   }
 
   @Test

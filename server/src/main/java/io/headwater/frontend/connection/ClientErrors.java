@@ -18,9 +18,9 @@ public final class ClientErrors {
   public static final String ORDER_ERROR =
       "TRYAGAIN The command did not run, and a later one for the same slot may have";
 
-  /** Client libraries would repeat a write after {@code TRYAGAIN}, and so undo the later one. */
-  public static final String WRITE_ORDER_ERROR =
-      "ERR the write did not take effect, and a later command for the same slot may have";
+  /** Client libraries would repeat the command after {@code TRYAGAIN}, behind the later one. */
+  public static final String OVERTAKEN_ERROR =
+      "ERR the command did not run, and a later command for the same slot may have";
 
   private ClientErrors() {}
 }

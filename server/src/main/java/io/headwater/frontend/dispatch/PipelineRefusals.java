@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 
 /**
- * The {@link WriteRefusal}s of a pipeline whose rest has not been parsed yet. The protocol does not
+ * The {@link SlotRefusal}s of a pipeline whose rest has not been parsed yet. The protocol does not
  * mark a pipeline's end, so they last until the client pauses between two commands.
  */
 final class PipelineRefusals {
@@ -14,7 +14,7 @@ final class PipelineRefusals {
 
   private final Connection connection;
   private final NodeServices node;
-  private final Int2ObjectOpenHashMap<WriteRefusal> refusalsBySlot = new Int2ObjectOpenHashMap<>(0);
+  private final Int2ObjectOpenHashMap<SlotRefusal> refusalsBySlot = new Int2ObjectOpenHashMap<>(0);
   private long lastRefusalNanos;
   private long lastTaskNanos;
   private boolean inputDrained;
@@ -24,13 +24,15 @@ final class PipelineRefusals {
     this.node = node;
   }
 
-  void recordRefusal(int slot, WriteRefusal refusal) {
-    if (hasFurtherInput()) {
-      refusalsBySlot.put(slot, refusal);
-      lastRefusalNanos = node.clock().getNanoTime();
-      lastTaskNanos = lastRefusalNanos;
-      inputDrained = false;
+  /** Returns the refusal to which a command of {@code slot} that has just failed is added. */
+  SlotRefusal openRefusal(int slot) {
+    if (!hasFurtherInput()) {
+      return new SlotRefusal();
     }
+    lastRefusalNanos = node.clock().getNanoTime();
+    lastTaskNanos = lastRefusalNanos;
+    inputDrained = false;
+    return refusalsBySlot.computeIfAbsent(slot, _ -> new SlotRefusal());
   }
 
   /** Applies the refusal of {@code slot} to a task that has just been parsed. */
@@ -43,7 +45,7 @@ final class PipelineRefusals {
       refusalsBySlot.clear();
       return;
     }
-    WriteRefusal refusal = refusalsBySlot.get(slot);
+    SlotRefusal refusal = refusalsBySlot.get(slot);
     if (refusal != null) {
       refusal.applyTo(routed);
     }

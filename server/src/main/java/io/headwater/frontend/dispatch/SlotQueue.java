@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * reads behind them take that path too. A batch on the read path is ordered with nothing, so it is
  * alone in flight: even a second read could otherwise return an older value. Tasks that did not run
  * are submitted again once all batches have finished, unless that would put them behind a later
- * one. A {@link WriteRefusal} keeps that order when the client repeats them.
+ * one. A {@link SlotRefusal} keeps that order when the client repeats them.
  *
  * <p>A batch that a sink forwards to the source is alone in flight too.
  */
@@ -349,9 +349,7 @@ final class SlotQueue {
     }
     if (retryTasks != null && (failure == null ? batch.executedCount > 0 : unknown)) {
       for (RoutedTask routed : retryTasks) {
-        failTask(
-            routed,
-            routed.task.isWrite() ? ClientErrors.WRITE_ORDER_ERROR : ClientErrors.ORDER_ERROR);
+        failTask(routed, selectOrderError(routed, batch.tasks));
       }
       retryTasks = null;
     }
@@ -400,7 +398,7 @@ final class SlotQueue {
         node.metrics().addCount(Counter.UNKNOWN_OUTCOMES, failure.isOutcomeUnknown() ? 1 : 0);
         failTask(routed, formatFailure(failure));
       } else if (index < lastUnknownIndex) {
-        failTask(routed, ClientErrors.ORDER_ERROR);
+        failTask(routed, selectOrderError(routed, tasks.subList(index + 1, tasks.size())));
       } else if (policy.isolatesRead(routed.task, tasks)) {
         routed.isolationCause = failure;
         scheduleRetry(routed, null);
@@ -409,6 +407,15 @@ final class SlotQueue {
         scheduleRetry(routed, failure);
       }
     }
+  }
+
+  /** Returns the error of a task that did not run, although {@code laterTasks} may have. */
+  private static String selectOrderError(RoutedTask routed, List<RoutedTask> laterTasks) {
+    var refusal = new SlotRefusal();
+    refusal.addCommand(routed.task.getKeys(), routed.task.isWrite(), ClientErrors.ORDER_ERROR);
+    return routed.task.isWrite() || laterTasks.stream().anyMatch(refusal::affectsTask)
+        ? ClientErrors.OVERTAKEN_ERROR
+        : ClientErrors.ORDER_ERROR;
   }
 
   private void scheduleRetry(RoutedTask routed, @Nullable Failure failure) {
@@ -421,12 +428,10 @@ final class SlotQueue {
   }
 
   private void failTask(RoutedTask routed, String error) {
-    if (routed.task.isWrite()
-        && routed.inheritedError == null
-        && WriteRefusal.isRepeatedError(error)) {
-      var refusal = new WriteRefusal(routed.task.getKeys(), error);
+    if (routed.inheritedError == null && SlotRefusal.isRepeatedError(error)) {
+      SlotRefusal refusal = router.refusals.openRefusal(slot);
+      refusal.addCommand(routed.task.getKeys(), routed.task.isWrite(), error);
       waitingTasks.forEach(refusal::applyTo);
-      router.refusals.recordRefusal(slot, refusal);
     }
     boolean reachesClient = !routed.request.hasTimedOut() && routed.request.getArguments() != null;
     routed

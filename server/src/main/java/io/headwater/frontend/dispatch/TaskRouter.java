@@ -55,9 +55,10 @@ public final class TaskRouter {
 
   /** Records a request that got {@code error} before it was parsed, and may write {@code keys}. */
   public void recordRejection(List<byte[]> keys, String error) {
-    if (WriteRefusal.isRepeatedError(error)) {
-      var refusal = new WriteRefusal(keys.stream().map(Key::new).toList(), error);
-      keys.forEach(key -> refusals.recordRefusal(Slots.computeSlot(key), refusal));
+    if (SlotRefusal.isRepeatedError(error)) {
+      for (byte[] key : keys) {
+        refusals.openRefusal(Slots.computeSlot(key)).addCommand(List.of(new Key(key)), true, error);
+      }
     }
   }
 
