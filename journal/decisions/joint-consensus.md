@@ -41,7 +41,7 @@ A leader that had to leave used to add itself to the target, which hid the repla
 
 ## Evidence
 
-6,300 seeds of `RandomFaultRun` with joint consensus passed. With a quorum that ignores the old list, 4 of the 300 seeds that the test runs fail.
+6,300 seeds of `RandomFaultRun` with joint consensus passed at first. One of 3,700 later ones found [bug 821](../bugs/821-removal-forgets-recovery.md), which single changes have too. With a quorum that ignores the old list, 4 of the 300 seeds that the test runs fail.
 
 ## Cost
 

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 
 /**
  * The payload of a configuration entry: a membership, and then up to the payload's end a node
- * identifier, a term and an index for each member that has recovered.
+ * identifier, a term and an index for each current or former member that has recovered.
  *
  * @param recoveryPositions for such a member, the entry that began its last recovery. A log of that
  *     member that ends earlier is a copy from before that recovery, whatever its high-water mark
@@ -19,10 +19,9 @@ record GroupConfiguration(Membership membership, Map<Integer, LogPosition> recov
     return recoveryPositions.getOrDefault(nodeId, LogPosition.START);
   }
 
+  /** A removed node keeps its position, because it can rejoin with its log, and so not recover. */
   GroupConfiguration withMembership(Membership newMembership) {
-    var positions = new TreeMap<>(recoveryPositions);
-    positions.keySet().retainAll(Memberships.getMembers(newMembership));
-    return new GroupConfiguration(newMembership, positions);
+    return new GroupConfiguration(newMembership, recoveryPositions);
   }
 
   GroupConfiguration withRecoveries(Collection<Integer> nodeIds, LogPosition position) {

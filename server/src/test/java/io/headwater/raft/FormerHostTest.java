@@ -40,6 +40,24 @@ class FormerHostTest {
   }
 
   @Test
+  void moveStaysRecordedWhenTheNodeIsRemovedAndRejoinsWithItsLog() {
+    startSite(RaftConfig.DEFAULT);
+    moveToAnotherHost();
+    for (List<Integer> voters : List.of(List.of(0, 2), List.of(0, 1, 2))) {
+      RaftGroup leader = site.waitForLeader(0).groups.getFirst();
+      leader.changeMembership(new Membership(voters, List.of()));
+      site.simulator.runFor(LONG_WAIT);
+      assertThat(leader.getStatus().membership().voters()).isEqualTo(voters);
+    }
+    laggingNode.kill();
+
+    commitAndReturnToFormerHost();
+    laggingNode.start();
+
+    assertWaitsForCurrentNode();
+  }
+
+  @Test
   void moveDuringAPowerLossIsRecorded() {
     startSite(RaftConfig.DEFAULT);
     movedNode.kill();
