@@ -48,3 +48,6 @@ They are fixed for sinks and sources.
 - **Fix.** A replica without any record is withheld in a rollback generation too, until the replicated state shows a mark or a promotion after that generation's start, which its number gives in seconds.
 - **Test.** `OlderDisksTest.reinstalledNodeAnswersOnlyOnceItsSiteHasRecoveredFromTheRollback` failed before.
 - **Cost.** An override leaves no replicated record. A node that joins an overridden source without a reachable sink can therefore need the command again.
+
+The same model found that a node which was down during the promotion or the override stayed withheld, and stopped each partition that it led. It now accepts the same replicated evidence
+(`OlderDisksTest.nodeThatHasMissedTheRecoveryOfItsSourceAnswers`, which failed before). After an override without a reachable sink, it needs that command again.

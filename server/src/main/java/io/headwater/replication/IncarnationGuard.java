@@ -8,6 +8,7 @@ import io.headwater.record.Version;
 import io.headwater.replication.migration.ReplicationStateReader;
 import io.headwater.replication.state.ReplicationState;
 import io.headwater.replication.state.ServedIncarnations;
+import io.headwater.replication.state.Watermark;
 import io.headwater.runtime.Clock;
 import io.headwater.wal.GroupLog;
 import java.time.Duration;
@@ -51,7 +52,7 @@ final class IncarnationGuard implements ServingGuard {
     byte[] replicationState = header.replicationState();
     Version position = header.state().position();
     if (rollbackGeneration != admittedRollbackGeneration
-        && !admitRollback(rollbackGeneration, replicationState)) {
+        && !admitRollback(rollbackGeneration, replicationState, position)) {
       return false;
     }
     if (incarnation == GroupLog.NO_INCARNATION) {
@@ -90,7 +91,7 @@ final class IncarnationGuard implements ServingGuard {
   }
 
   /** Returns whether the state has regained what the start of {@code generation} may have lost. */
-  private boolean admitRollback(long generation, byte[] replicationState) {
+  private boolean admitRollback(long generation, byte[] replicationState, Version position) {
     if (generation != 0) {
       ReplicationState state = ReplicationStateReader.decodeState(replicationState);
       if (rolledBackCompleteThroughMillis == null) {
@@ -101,14 +102,20 @@ final class IncarnationGuard implements ServingGuard {
           state.sink.completeThroughMillis == rolledBackCompleteThroughMillis
               && state.sink.completeThroughMillis > startMillis
               && !state.takeover.isOwnEpoch(state.epoch);
-      if (served.hasServedBeforeRollback(partition, generation)
-          && !isPromotedSinceStart(state)
-          && (hasTimeOfCopy || !hasCaughtUp(state))) {
-        return false;
-      }
-      // A new replica has the state of its peers, but not their markers.
-      if (served.isUnknownPartition(partition)
-          && !hasResumedAfter(state, Terms.getLatestStartMillis(generation))) {
+      long rollbackMillis = Terms.getLatestStartMillis(generation);
+      boolean sourceResumed = hasSourceResumedAfter(state, rollbackMillis);
+      if (served.hasServedBeforeRollback(partition, generation)) {
+        if (sourceResumed) {
+          // An operator has accepted the loss, perhaps while this node was down.
+          served.recordPosition(
+              partition, state.coverage.getCompletePosition(position), clock.getNanoTime());
+        } else if (!isPromotedSinceStart(state) && (hasTimeOfCopy || !hasCaughtUp(state))) {
+          return false;
+        }
+      } else if (served.isUnknownPartition(partition)
+          && !sourceResumed
+          && state.sink.completeThroughMillis <= rollbackMillis) {
+        // A new replica has the state of its peers, but not their markers.
         return false;
       }
       served.recordRollbackGeneration(partition, generation);
@@ -118,12 +125,16 @@ final class IncarnationGuard implements ServingGuard {
     return true;
   }
 
-  /** A withheld source sends no marks, so its sinks' times advance only after an override. */
-  private static boolean hasResumedAfter(ReplicationState state, long wallMillis) {
-    return state.sink.completeThroughMillis > wallMillis
-        || isPromotedAfter(state, wallMillis)
-        || state.source.sinks.values().stream()
-            .anyMatch(sink -> sink.completeThroughMillis > wallMillis);
+  /**
+   * A withheld source sends no marks, so its sinks' times advance only after an override. A time in
+   * the future is one of the copy, whose clock has been set back since.
+   */
+  private boolean hasSourceResumedAfter(ReplicationState state, long wallMillis) {
+    return state.takeover.isOwnEpoch(state.epoch)
+        && (isPromotedAfter(state, wallMillis)
+            || state.source.sinks.values().stream()
+                .map(sink -> sink.completeThroughMillis)
+                .anyMatch(millis -> millis > wallMillis && !Watermark.isInFuture(millis, clock)));
   }
 
   private boolean hasServedPosition(ReplicationState state, Version position) {

@@ -107,6 +107,29 @@ final class OlderDisksTest {
     assertAllNodesAnswer(site);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatHasMissedTheRecoveryOfItsSourceAnswers(boolean promoted) {
+    var _ = rollBackUnreplicatedWrite(3);
+    SiteNode node = sites.siteA.nodes.getLast();
+    node.killProcess();
+    sites.runForSeconds(10);
+    if (promoted) {
+      sites.forcePromotion(sites.siteA, 0);
+    } else {
+      var _ =
+          sites.runCommand(
+              sites.siteA, operations -> operations.overrideRecovery(sites.siteA.getHostName(0)));
+      sites.deployment.network.healAll();
+    }
+    sites.runForSeconds(15);
+
+    node.startProcess();
+    sites.runForSeconds(15);
+
+    assertAllNodesAnswer(sites.siteA);
+  }
+
   @Test
   void olderDiskOfAMinorityWithholdsNoReplicaAfterAPowerLoss() {
     startSites(3);
