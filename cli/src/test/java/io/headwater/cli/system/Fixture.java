@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import io.headwater.cluster.model.Json;
 import io.headwater.local.LocalNode;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -116,6 +115,10 @@ final class Fixture implements AutoCloseable {
     for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
       Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
       extractDirectory(node.name(), node.getDataDirectory());
+      // The markers of the replaced directory would show that these disks have gone back.
+      for (Path marker : listMarkers(node, node.getConfigFile().getParent())) {
+        Files.delete(marker);
+      }
       if (!needsMigration()) {
         copyMarkers(node, archive.getPath("markers"), node.getConfigFile().getParent());
       }
@@ -137,11 +140,15 @@ final class Fixture implements AutoCloseable {
   }
 
   private static void copyMarkers(LocalNode node, Path source, Path target) throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(source, node.site() + "." + node.name() + ".*")) {
-      for (Path file : files) {
-        Files.copy(file, target.resolve(file.getFileName().toString()), REPLACE_EXISTING);
-      }
+    for (Path file : listMarkers(node, source)) {
+      Files.copy(file, target.resolve(file.getFileName().toString()), REPLACE_EXISTING);
+    }
+  }
+
+  private static List<Path> listMarkers(LocalNode node, Path directory) throws IOException {
+    String prefix = node.site() + "." + node.name() + ".";
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
     }
   }
 
