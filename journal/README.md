@@ -41,6 +41,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [Cache misses, and workers that wait for the disk](decisions/cache-misses.md)
 - [The queue that nobody reads](decisions/unread-queue.md)
 - [What a sink writes in a catch-up](decisions/sink-write-cost.md)
+- [Writes that exceed one log entry](decisions/spilled-writes.md)
 
 ### Replication within a site
 
@@ -63,6 +64,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [The control plane](decisions/control-plane.md)
 - [Leader placement that cannot overload a node](decisions/leader-placement.md)
 - [Sites of 40 and 200 nodes, and six sites](decisions/large-sites.md)
+- [Joint consensus](decisions/joint-consensus.md)
 
 ### CPU and latency
 
@@ -191,6 +193,9 @@ Entries with one of these marks concern a design that has been deleted:
 - [Review of the tests that 0.4.0 changed or deleted](measurements/test-review-0.4.0.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 - [Independent tests of release 0.4.0 and of its first fixes](measurements/independent-tests-after-0.4.0.md)
+- [](measurements/copy-set-after-0.4.0.md)
+- [The full size beyond memory](measurements/full-size-after-0.4.0.md)
+- [Exhaustion and twice the saturating load](measurements/saturation.md)
 
 ## Bugs
 
@@ -548,15 +553,19 @@ Entries with one of these marks concern a design that has been deleted:
 - [651: the fullsync of one large slot was quadratic](bugs/651-large-slot-quadratic.md)
 - [660: one command's refusal failed others](bugs/660-refusal-fails-other-commands.md)
 - [661: a source without a lease refused reads that met an expired key](bugs/661-read-without-lease.md)
+- [662: a large collection could not be trimmed, copied or combined](bugs/662-large-collection-writes.md)
+- [663: `RESTORE` refused a `DUMP`, and an upgrade broke a transaction](bugs/663-restore-and-upgrade-limits.md)
 - [664: an emptied sink needed commands that nothing named, and an interrupted `sink remove` left a pause](bugs/664-emptied-sink-and-interrupted-removal.md)
-- [665: after a power loss of the source, `lag_seconds` is 57 years (open)](bugs/665-unknown-lag-after-reboot.md)
+- [665: after a power loss of the source, `lag_seconds` is 57 years](bugs/665-unknown-lag-after-reboot.md)
+- [666: the scrub ignored its minimum rate, and one large value forced a copy of all files](bugs/666-scrub-rate-and-large-value.md)
 - [667, in part: a wrong time remaining after a second cut](bugs/667-progress-after-second-cut.md)
+- [667, the rest: a busy key is "absent", and a replay is called a fullsync](bugs/667-dashboard-lookup-and-replay.md)
 - [668: two value formats missed their link cost](bugs/668-gzip-levels-and-numbered-keys.md)
 - [690: a move erased the only copies of a partition whose disks were unmounted](bugs/690-move-of-empty-group.md)
 - [691: one zone held half of the metadata voters](bugs/691-metadata-voters-of-one-zone.md)
 - [692: an emptied node never found its site after all nodes of its file had left](bugs/692-emptied-added-node.md)
 - [693: after a backward clock step, each leader change waited for the sinks](bugs/693-clock-step-repeats-barrier.md)
-- [694: a zone that is lost during a move stops a partition (open)](bugs/694-zone-loss-during-move.md)
+- [694: a zone that is lost during a move stops a partition](bugs/694-zone-loss-during-move.md)
 - [700: a source on disks from during a reset never refilled its sink](bugs/700-reset-on-older-disks.md)
 - [701: the loss window ignored a silent member](bugs/701-window-ignores-silent-member.md)
 - [702: `lost-writes list` was refused just after a heal](bugs/702-list-before-first-connection.md)
@@ -584,12 +593,33 @@ Entries with one of these marks concern a design that has been deleted:
 - [785: after an interrupted repair, large chunks blocked a slow link](bugs/785-large-chunks-after-interrupted-repair.md)
 - [790: a window was final beside a removed source that still accepted writes](bugs/790-final-window-beside-removed-source.md)
 - [791: `lost-writes apply --overwrite` repeated a write that an earlier source had repeated](bugs/791-overwrite-at-third-source.md)
-- [792: the next switchover forgets a removed silent member (open)](bugs/792-switchover-forgets-removed-member.md)
+- [792: the next switchover forgets a removed silent member](bugs/792-switchover-forgets-removed-member.md)
 - [800: a former source answered outdated reads after a pause of 2 to 5 s](bugs/800-read-after-short-pause.md)
 - [801: `WAIT` at a sink counted a promoted site for a write that changed no byte](bugs/801-wait-at-sink-for-unchanged-write.md)
 - [802: a synchronous write that changed no byte was acknowledged without any sink](bugs/802-unchanged-synchronous-write.md)
 - [803: a new leader showed a write that one of two required sinks had](bugs/803-write-confirmed-as-fork.md)
 - [804: a former source answered a read after a pause of its followers](bugs/804-outage-starts-late.md)
+- [810: `lost-writes apply --overwrite` replaced a write that followed its start](bugs/810-overwrite-limit-after-row-copy.md)
+- [811: an upgrade shrank an open loss window](bugs/811-upgrade-shrinks-open-window.md)
+- [820: one missing old key forced a copy of all files](bugs/820-missing-key-forces-files.md)
+- [821: a removal erased the record of a node's recovery](bugs/821-removal-forgets-recovery.md)
+- [830: `COPY` of a hash with large values exhausted the heap](bugs/830-merge-of-large-values.md)
+- [840: `status` took any task over 800 ms for a missing leader](bugs/840-long-task-counts-as-missing-leader.md)
+- [841: a wait for the disk held a worker that all partitions share](bugs/841-disk-waits-hold-workers.md)
+- [842: a suspended write waited for its prefetch after the leadership had ended](bugs/842-suspended-write-outlives-leadership.md)
+- [843: a write that missed the cache blocked its partition, and delayed a handover](bugs/843-uncached-write-blocks-partition.md)
+- [844: background deletes read the disk on the partition's scheduler (open)](bugs/844-background-deletes-read-on-scheduler.md)
+- [845: the queue exceeds a small bound for one commit (open)](bugs/845-queue-exceeds-bound-for-one-commit.md)
+- [850: a large value on a slow link made a healthy source refuse writes](bugs/850-large-value-delays-lease.md)
+- [851: no site took over if a needed sink started late](bugs/851-late-sink-blocks-failover.md)
+- [852: `WAIT` confirmed a lost write that changed no byte, once the link had healed](bugs/852-unchanged-write-after-heal.md)
+- [853: a former source served after its majority was out for under 5 s](bugs/853-forced-promotion-beside-connected-node.md)
+- [854: nodes without links replicated nothing for 22 s under a light load](bugs/854-link-failover-under-light-load.md)
+- [855: `check` reported false violations after a late switchover](bugs/855-check-misses-late-switchover.md)
+- [856: a backlog of the stream stopped a fullsync](bugs/856-backlog-starves-repairs.md)
+- [860: a busy node used all of `node.memory`, stalled, and was killed](bugs/860-resident-memory.md)
+- [870: a short cut reordered a pipeline, and every command returned OK](bugs/870-repeated-refusal-reorders-pipeline.md)
+- [871: `sink add` of a drill site finalized the upgrade](bugs/871-added-site-finalizes-upgrade.md)
 - [A node's start could delete its log archive](bugs/archive-deleted-at-start.md)
 - [An added node assumed that its replicas had other copies](bugs/assumed-replication-factor.md)
 - [`backup list` listed nothing if one manifest was damaged](bugs/backup-list-damaged-manifest.md)
