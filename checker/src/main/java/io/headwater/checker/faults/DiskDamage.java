@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -82,11 +83,17 @@ public final class DiskDamage {
    * Inverts bytes in the first half of the largest data file, where its records are; returns it.
    */
   public static Path corruptDataFile(LocalNode node, RandomGenerator random) throws IOException {
+    return corruptDataFile(node, (long size) -> random.nextLong(size / 2));
+  }
+
+  /** {@code offsetSelector} maps the file's size to the offset of the damage. */
+  public static Path corruptDataFile(LocalNode node, LongUnaryOperator offsetSelector)
+      throws IOException {
     Path file =
         Collections.max(
             listFiles(node, "store", ".sst"),
             Comparator.comparingLong(path -> path.toFile().length()));
-    invertBytes(file, random.nextLong(Files.size(file) / 2));
+    invertBytes(file, offsetSelector.applyAsLong(Files.size(file)));
     return file;
   }
 

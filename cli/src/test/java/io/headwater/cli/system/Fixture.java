@@ -1,5 +1,6 @@
 package io.headwater.cli.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.fasterxml.jackson.core.type.TypeReference;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +117,8 @@ final class Fixture implements AutoCloseable {
     for (LocalNode node : deployment.getLocalDeployment().getNodes()) {
       Files.move(node.getDataDirectory(), deployment.getScratchDirectory().resolve(node.name()));
       extractDirectory(node.name(), node.getDataDirectory());
-      // The markers of the replaced directory would show that these disks have gone back.
+      // The marks of the replaced directory would show that these disks have gone back.
+      deleteHighWaterMark(node);
       for (Path marker : listMarkers(node, node.getConfigFile().getParent())) {
         Files.delete(marker);
       }
@@ -142,6 +145,23 @@ final class Fixture implements AutoCloseable {
   private static void copyMarkers(LocalNode node, Path source, Path target) throws IOException {
     for (Path file : listMarkers(node, source)) {
       Files.copy(file, target.resolve(file.getFileName().toString()), REPLACE_EXISTING);
+    }
+  }
+
+  /** A reboot would also remove it. */
+  private static void deleteHighWaterMark(LocalNode node) throws IOException {
+    String logPath = node.getDataDirectory().resolve("log").toAbsolutePath().normalize().toString();
+    Path directory = Path.of("/dev/shm", "headwater-" + Files.getOwner(node.directory()).getName());
+    try (Stream<Path> marks = Files.list(directory)) {
+      for (Path mark : marks.toList()) {
+        try {
+          if (Files.readString(mark, ISO_8859_1).contains(logPath + "\0")) {
+            Files.delete(mark);
+          }
+        } catch (NoSuchFileException _) {
+          // A node of another test has deleted its mark.
+        }
+      }
     }
   }
 

@@ -121,7 +121,8 @@ class NodeFailureTest {
     LocalNode node = sites.getNode("site-a-3");
     assertNodeAnswersCorrectly(node, data);
     DiskDamage.stopNode(sites, node);
-    Path corruptFile = DiskDamage.corruptDataFile(node, random);
+    // The start reads other blocks, so only a compaction meets this one.
+    Path corruptFile = DiskDamage.corruptDataFile(node, (long size) -> size / 3);
     deployment.runLocal("node", "start", node.name());
     awaitCurrentNodes(3);
     deployment.runLocal("node", "kill", "site-a-2");

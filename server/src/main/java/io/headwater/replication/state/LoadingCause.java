@@ -15,7 +15,7 @@ public enum LoadingCause {
   FIRST_FULLSYNC("waiting for the first fullsync from the source"),
   REPLICAS_LOST("this site has lost data; waiting to catch up with the source"),
   FORMER_DISKS(
-      "these are former disks or older copies, and this node has served newer data; waiting to catch up with the source. If this site is the source, promote a sink. To use them as they are, run `promote --force` here, or stop the nodes, delete their marker files SITE.NODE.served, and start them"),
+      "these are former disks or older copies, and this node has served newer data; waiting to catch up with the source. If this site is the source, promote a sink. To use them as they are, run `promote --force` here, or stop the nodes, delete their marker files SITE.NODE.served, start them, and run `node override-recovery` for each"),
   REJOINING("waiting for a fullsync to replace the data that the source lacks"),
   RESTORING("a restore is loading a backup"),
   RESTORED(
