@@ -46,6 +46,7 @@ class ExhaustionTest {
 
   private static final int VALUE_BYTES = 2000;
   private static final String LIST_KEY = "list";
+  private static final String STALL_WARNING = "thread partition-* has been blocked";
   private static final String MEMORY_ERROR = "-TRYAGAIN The node";
 
   @RegisterExtension final TestDeployment deployment = new TestDeployment();
@@ -105,14 +106,20 @@ class ExhaustionTest {
   private void exhaustDiskSpace() throws IOException {
     List<LocalNode> nodes = deployment.getLocalDeployment().getNodes(SOURCE);
     waitUntil(
-        "5,000 writes are refused, and a node has met ENOSPC",
+        "a node has met ENOSPC, and 5,000 writes are refused or a write buffer is full",
         () -> {
           limits.fillDisks();
           boolean writeFailed = false;
+          boolean partitionBlocked = false;
           for (LocalNode node : nodes) {
-            writeFailed |= Files.readString(node.getLogFile()).contains("No space left on device");
+            String log = Files.readString(node.getLogFile());
+            int failureIndex = log.indexOf("No space left on device");
+            writeFailed |= failureIndex >= 0;
+            partitionBlocked |= failureIndex >= 0 && log.indexOf(STALL_WARNING, failureIndex) >= 0;
           }
-          return writeFailed && load.countErrors(ExpectedData.DISK_FULL_ERROR) >= 5000;
+          // Bug 844: a command of a blocked partition holds the later replies of its connection.
+          return partitionBlocked
+              || (writeFailed && load.countErrors(ExpectedData.DISK_FULL_ERROR) >= 5000);
         });
     limits.freeDisks();
   }
