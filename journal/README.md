@@ -196,6 +196,7 @@ Entries with one of these marks concern a design that has been deleted:
 - [](measurements/copy-set-after-0.4.0.md)
 - [The full size beyond memory](measurements/full-size-after-0.4.0.md)
 - [Exhaustion and twice the saturating load](measurements/saturation.md)
+- [Beyond memory with one starved node](measurements/starved-node.md)
 
 ## Bugs
 

@@ -11,6 +11,7 @@
   A third found that the parser's refusal of a large request for lack of memory was not passed on. It is now, for the slots of its first three arguments (`LimitsTest`).
   It also found the mirror case: a refused `GET` was repeated after the `DEL` behind it. A read's refusal now passes to the writes of its keys (`refusesAWriteOfTheKeyOfARefusedRead`).
 - **Cost.** Only after a refusal: a later write on that connection and slot is refused at once instead of waiting its own 2 s. On a connection that never pauses, that goes on for 2 s.
-- **What remains.** The protocol does not mark the end of a pipeline. If its sender pauses between two commands until the node has refused and parsed all earlier ones, the rest looks like the client's repetition, and runs.
+- **What remains.** The protocol does not mark the end of a pipeline. If its sender pauses between two commands until the node has refused and parsed all earlier ones, the rest looks like the client's repetition, and runs (`keepsARefusalWhileItsPipelinePauses`, an expected failure).
   So does the rest of a pipeline that still arrives 2 s after the refusal, once the node has caught up with it between two commands.
   A redirection is not passed on either, as in Valkey, nor is a blocking pop's lack of memory.
+  Not tried: errors that no library repeats, for every refusal. That would close the rest, but applications would then see each short outage.

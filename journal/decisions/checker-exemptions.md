@@ -38,7 +38,7 @@ A plain `sink add` or `sink reset` sets neither, which is stricter than the mode
 | 1 | `NoRefusalWithoutForce` | A key whose slot group leaves a position that the site has served, if the site was removed then or [an override explains it](#the-scope-of-an-override), and if the new branch lacks its record or it was absent | *Model.* A sink has shown 8 and the new source has 5. Serving 5 breaks promise 3, and keeping 8 breaks promise 2. |
 | 2 | `PromotionKeepsShownWrites` | A write whose loss [an override explains](#the-scope-of-an-override); a removed site, for writes before its next `sink add` | *Model.* The only site with the write need not answer. |
 | 2a | | An epoch without a majority, and its raises, at a removed site that has neither stored its new membership nor received a write since its `sink add` | A removed site is not told. If its last list has two members, its state equals that of the sink of a lost source, which is promoted without force. A key's initial absence is no write; a key that has received one has another last write, so ignoring it hides none. |
-| 3 | | In a restored epoch and its successors, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, which is stricter than row 1. |
+| 3 | | In a restored epoch and its successors, what a site showed before it lost its disks | If all holders of a write have lost their disks, no copy exists. What intact sites have shown is still checked, unless they were ever added or removed. That exception is wider than its reason, which covers only a site that the restore does not know. |
 | 4 | | Writes of a higher epoch | *Model.* A candidate can fork after it was superseded. No sink follows it, which rows 1 and 5 check. |
 | 5 | `MonotonicSinkReads`, `NoReplacedValueReturns` | A quarantined key that is released while or after a `lost-writes discard` ran there | *Model.* The command exists to accept the older value. |
 | 6 | | All keys at the start of a `sink reset`, or at the first read after the admission that it approves | *Model.* Likewise. |

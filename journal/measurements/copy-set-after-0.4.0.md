@@ -88,4 +88,4 @@ An earlier comparison had `16d09858`, with the bug fixes but without the speed c
   In the catch-up, 16 threads wait for a source node's CPUs. A repair keeps its minimum rate there, which trades latency for catch-up time. A lower thread priority for it [cost 17% of the link](../decisions/repair-pace.md).
 - **Late writes** came almost only in the catch-up, and their p99 grew from 1 s to over 10 s in its last minute. Some node completed fewer writes than it was offered; the limiting stage was not found.
 - **The goal of 140 s** is below the link's 144 s for these bytes. It needs fewer bytes, and no tail.
-- **Not measured:** `overflow` recovery on these machines, and an alternating comparison with one starved node beyond memory. `scripts/bench-pinned 4,2` runs that; one trial of `16d09858` had a read p99 of 326 ms in its catch-up.
+- **Not measured:** `overflow` recovery on these machines. [One starved node](starved-node.md) was compared later.

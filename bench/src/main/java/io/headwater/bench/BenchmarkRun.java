@@ -291,14 +291,14 @@ final class BenchmarkRun {
     for (int attempt = 0; attempt < KEY_COUNT_ATTEMPTS; attempt++) {
       try {
         Map<String, Long> keyCounts = counter.countKeys();
-        if (keyCounts.equals(counter.countKeys())) {
+        if (keyCounts.equals(counter.countKeys()) || attempt == KEY_COUNT_ATTEMPTS - 1) {
           return keyCounts;
         }
         output.accept("  the key counts changed between two readings");
       } catch (IOException e) {
         output.accept("  counting the keys failed: " + e.getMessage());
-        Thread.sleep(retryDelay);
       }
+      Thread.sleep(retryDelay);
     }
     return Map.of();
   }

@@ -8,6 +8,7 @@ import io.headwater.frontend.connection.ClientErrors;
 import io.headwater.frontend.connection.ClientMetrics.Counter;
 import io.headwater.keyspace.Failure;
 import io.headwater.record.Key;
+import io.headwater.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -142,6 +143,20 @@ class PipeliningTest {
     List<String> replies = client.readReplies(2);
     assertThat(replies.getFirst()).startsWith("-TRYAGAIN");
     assertThat(replies.getLast()).startsWith(expectedReply);
+  }
+
+  @Test
+  void keepsARefusalWhileItsPipelinePauses() throws IOException {
+    Submission first = sendAndTake("SET a 1");
+    service.holding = false;
+    first.operation().onFailure(Failure.SOURCE_UNREACHABLE);
+    assertThat(client.readReplies(1).getFirst()).startsWith("-TRYAGAIN");
+
+    // The node cannot tell whether the client had read that reply.
+    List<String> replies = client.callCommands("SET a 2");
+
+    ExpectedFailure.assertStillFails(
+        870, "+OK", () -> assertThat(replies.getFirst()).startsWith("-TRYAGAIN"));
   }
 
   @Test

@@ -49,7 +49,9 @@ class UnchangedWriteTest {
   void sinksValueIsQuarantinedAndDoesNotUndoTheNewerWrite(
       String initial, String older, String newer) {
     promoteLaggingSite(initial, older);
-    Stream.of(newer.split(";")).forEach(command -> sites.runWithoutNewVersion("b", command));
+    Stream.of(newer.split(";"))
+        .forEach(
+            command -> assertThat(sites.runWithoutNewVersion("b", command)).doesNotStartWith("-"));
     List<String> sourceValue = sites.readKeys("b", "k");
     sites.restartSite("b");
 
